@@ -20,9 +20,9 @@ pub enum WarmStart {
 }
 
 impl WarmStart {
-    /// Makes the tables of `checkpoint` what they are to be, given the `live` ones of their names.
+    /// Gives each table of `checkpoint` the settings of the `live` table of its name.
     ///
-    /// For each of which only the values are copied, it returns how many floats its rows have in the files.
+    /// It returns, for each table whose optimizer state is left out, how many floats its rows have in the files.
     pub(crate) fn adapt(self, checkpoint: &mut Checkpoint, live: &Catalog) -> Result<BTreeMap<String, u32>> {
         let mut saved_floats = BTreeMap::new();
         for saved in &mut checkpoint.tables {

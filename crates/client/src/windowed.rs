@@ -31,7 +31,7 @@ pub type OwningAllReduce = Box<dyn FnMut(Vec<f32>) -> Result<Vec<f32>> + Send>;
 
 pub(crate) struct Windowed {
     cache: Arc<dyn Session>,
-    /// It is never held while waiting, so announcements and counts need not wait for a step.
+    /// This lock is never held while waiting, so announcements and counts need not wait for a step.
     windows: Mutex<Windows>,
     /// Held by the thread that carries out tasks. It has the all-reduce, unless that thread is doing so already, as
     /// when a signal's handler has interrupted it.

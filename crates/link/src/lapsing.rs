@@ -12,7 +12,7 @@ use crate::Error;
 
 pub(crate) struct Lapsing<S> {
     stream: S,
-    /// `None` once it has come.
+    /// Resolves when the token lapses. It is `None` afterwards.
     lapse: Option<Pin<Box<dyn Future<Output = Error> + Send + Sync>>>,
 }
 

@@ -21,13 +21,13 @@ pub(crate) const MAX_TOKEN_BYTES: usize = MAX_HELLO_BYTES / 2;
 const LEAST_BYTES_AMONG_SEVERAL: usize = 12;
 /// The files are read again when they are needed, and were last read longer ago than this.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// A slow disk holds a handshake up for no longer.
+/// The longest that a handshake waits for the files to be read again, as from a slow disk.
 const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What the files and the environment held at one time.
 #[derive(Clone, Default)]
 pub(crate) struct Secrets {
-    /// A caller's own, which on a node are the operator's.
+    /// The process's own tokens, which on a node are the operator's.
     pub own: Vec<Secret>,
     pub workers: Vec<Secret>,
     pub readers: Vec<Secret>,
@@ -45,7 +45,7 @@ pub(crate) struct Source {
     last_reload: Arc<tokio::sync::Mutex<(Option<Instant>, Option<String>)>>,
     /// What a new certificate has to name.
     pub advertised: OnceLock<String>,
-    /// `None` until the node has a map.
+    /// The revoked tokens. It is `None` until the node has a map.
     pub revoked: Mutex<Option<Vec<TokenId>>>,
 }
 
@@ -66,7 +66,7 @@ impl Secrets {
 
     /// What one of the plain tokens is good for. Without any, everybody is an operator.
     pub fn access_of(&self, token: &Secret) -> Option<Access> {
-        // It takes as long wherever two tokens first differ.
+        // The comparison takes the same time wherever two tokens first differ.
         let is_among = |all: &[Secret]| all.iter().any(|it| it.0.as_bytes().ct_eq(token.0.as_bytes()).into());
         if self.own.is_empty() || is_among(&self.own) {
             Some(Access::Operator)

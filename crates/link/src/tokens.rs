@@ -52,7 +52,7 @@ fn grant_of(Claims { jti, exp, owns, reads }: Claims) -> Option<Grant> {
     Some(Grant { id: jti.parse().ok()?, owns, reads }).filter(|grant| grant.id.expires == exp)
 }
 
-/// No other use of the same secret can then yield a signature.
+/// Derives the signing key from the operator's token, so that no other use of that secret can yield a signature.
 fn key_of(signer: &Secret) -> Vec<u8> {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, signer.0.as_bytes()), b"embank token").as_ref().into()
 }

@@ -7,7 +7,7 @@ use crate::persist::block::RowBlock;
 use crate::shard::Shard;
 
 impl Shard {
-    /// That of a table which is not here is empty.
+    /// A table's footprint, which is empty if this shard lacks the table.
     pub fn footprint(&self, id: TableId) -> Footprint {
         let Some(table) = self.tables.get(&id) else { return Footprint::default() };
         let candidates = self.tables.get(&id.candidates()).map_or(0, |it| it.row_count());

@@ -32,7 +32,8 @@ pub struct WindowPart {
     /// Whether this part has all of the host's gradients for those rows, and the moves have them too. Unless that holds
     /// for every host, the shard ignores the moves and applies the sums, so that each gradient counts once.
     pub has_all_sums: bool,
-    /// Of what the host's own moves were made from. Hosts that disagree about it no longer step the hot rows alike.
+    /// A checksum of what the host's own moves were made from. Hosts that disagree about it no longer step the hot rows
+    /// alike.
     pub checksum: u64,
 }
 
@@ -54,7 +55,7 @@ pub struct WindowAnswer {
     pub hot: HotRows,
     /// Whether the round that ends window j + 2 might be too large for one log entry, so that the job must leave windows.
     pub is_too_large: bool,
-    /// That of window j + 2.
+    /// The lag that is expected in window j + 2.
     pub lag: Lag,
     /// Whether a host of the job has flushed since that round. The rows may then have some of window j + 1's updates
     /// already, so that adding its moves would count those twice.

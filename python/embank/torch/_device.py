@@ -35,12 +35,15 @@ _BEING_READ: deque[tuple[Any, object]] = deque()
 
 
 def is_host(device: torch.device) -> bool:
-    """Whether native code can work on its tensors. Tests say no, and so run on the CPU what a GPU would."""
+    """Whether native code can use this device's tensors. Tests patch it, to run the GPU's path on the CPU."""
     return device == _HOST or device.type == "cpu"
 
 
 def place_of(device: Any) -> object:
-    """Where a kernel would run now. What was made for one place must not be used in another."""
+    """The device and CUDA stream on which a kernel would run now.
+
+    A tensor made for one must not be used on another.
+    """
     return (
         device
         if device.index is None or device.type != "cuda"
@@ -91,7 +94,7 @@ def _upload_staged(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.devic
 
 
 def download(matrices: Sequence[Tensor], packer: _packed.Tables) -> list[Values]:
-    """They come in the cache's memory, in one copy from each GPU, which is waited for."""
+    """Copies the matrices into the cache's memory, with one copy from each GPU, and waits for that."""
     arrays: list[Any] = [None] * len(matrices)
     for device in {it.device for it in matrices}:
         places = [place for place, it in enumerate(matrices) if it.device == device]
@@ -121,7 +124,7 @@ def _staging(shape: Any, dtype: torch.dtype, device: torch.device) -> Tensor:
 
 
 def _pin(array: Values, client: Client, device: torch.device) -> bool:
-    """Says whether it lies in one of the cache's buffers, and that is now pinned."""
+    """Pins the cache's buffer that holds ``array``. Returns false if there is none, or pinning fails."""
     if (slot := _packed.slot_of(array)) is None:
         return False
     if slot.address not in _PINNED:

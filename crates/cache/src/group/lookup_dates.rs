@@ -20,17 +20,17 @@ use crate::date::{Hold, Made, Stamp};
 /// A table without a `ttl` may yet get one, or be evicted from. But that cannot overtake a lookup which is younger than
 /// this, so the lanes need not hear of each.
 const RECENT: Duration = Duration::from_secs(1);
-/// They hear of such a lookup if they have heard of none for this long.
+/// The lanes are told of such a lookup only if they have been told of none for this long.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct LookupDates {
     tables: ByTable<TableDates>,
-    /// Those that have gradients in the next step.
+    /// The tables that have gradients in the next step.
     handed_over: Vec<Handle>,
     /// What the lanes have been told.
     holds: TableMap<Hold>,
     marked_at: Option<Time>,
-    /// The latest stamp. They never fall, in whichever order the trainers' threads have read the clock.
+    /// The latest stamp. Stamps never fall, in whichever order the trainers' threads have read the clock.
     latest: Stamp,
     /// For each trainer and table, its latest lookup and a hash of its ids, if the table's first is notably older.
     repeats: Vec<ByTable<Option<(Stamp, u64)>>>,
@@ -40,13 +40,13 @@ pub(super) struct LookupDates {
 struct TableDates {
     is_open: bool,
     id: TableId,
-    /// As the table was first opened, or as a shard has last told.
+    /// The table's `ttl` when it was first opened, or as a shard has last reported it.
     ttl: Option<Duration>,
     /// The first and the latest lookup since its last step.
     lookups: Option<(Stamp, Stamp)>,
-    /// Shards wait only for a host that has said that it trains the table.
+    /// Since when the host trains the table. Shards wait only for a host that has said so.
     trained_since: Option<Stamp>,
-    /// The oldest of what has been handed over for the next step.
+    /// When the oldest of the gradients for the next step were made.
     made: Option<Made<Stamp>>,
 }
 
@@ -200,7 +200,7 @@ impl LookupDates {
     }
 }
 
-/// It does not depend on their order.
+/// A hash of the batch's ids that does not depend on their order.
 fn hash_of_ids(batch: &Batch) -> u64 {
     batch.distinct().iter().fold(0, |sum, id| sum.wrapping_add(mix(id.0 ^ 1 << 63)))
 }

@@ -15,15 +15,15 @@ const BATCH_OVERHEAD_BYTES: u64 = 256;
 type Batches = [(Handle, Arc<Batch>)];
 
 pub(super) struct Announced {
-    /// In the order of the trainer's calls.
+    /// The announcements, in the order of the trainer's calls.
     calls: Vec<Announcement>,
-    /// Further announcements are forgotten, which at worst keeps the job out of windows.
+    /// The room that is left. Announcements beyond it are forgotten, which at worst keeps the job out of windows.
     free_bytes: u64,
 }
 
 struct Announcement {
     step: u64,
-    /// How many steps before that the cache has heard of it.
+    /// How many steps before its own step the cache has heard of the announcement.
     lead: u64,
     batches: Vec<(Handle, Arc<Batch>)>,
     /// Whether the cache has it under its step's present number.
@@ -54,7 +54,7 @@ impl Announced {
         }
     }
 
-    /// The first that the cache must be told of again, among those for these `steps`: its number, step and batches.
+    /// The first announcement for these `steps` that the cache must be told again: its number, step and batches.
     pub fn untold(&self, steps: std::ops::RangeInclusive<u64>) -> Option<(usize, u64, &Batches)> {
         let mut all = self.calls.iter().enumerate();
         let (number, call) = all.find(|(_, it)| !it.is_told && steps.contains(&it.step))?;
@@ -94,7 +94,7 @@ impl Announced {
         self.batches_of(table, steps).map(|it| it.1.distinct().len() as u64).sum()
     }
 
-    /// Each with its lead.
+    /// A table's batches that were announced, each with how many steps ahead that was.
     fn batches_of(
         &self,
         table: Handle,

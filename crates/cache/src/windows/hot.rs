@@ -45,7 +45,7 @@ struct ShardCopies {
     /// Where its part of the buffer begins, and how long that is.
     first_sum: usize,
     sums: usize,
-    /// Of the steps that the window's rows have taken.
+    /// A checksum of the steps that the window's rows have taken.
     checksum: u64,
     /// Whether the window is still going on. If not, the next one's rows have yet to be fetched.
     is_current: bool,
@@ -64,7 +64,7 @@ struct RowCopy {
 }
 
 const NO_ROW: u32 = u32::MAX;
-/// How many rows ahead a loop asks memory for them.
+/// How many rows ahead a loop prefetches them into the processor's cache.
 const ROWS_AHEAD: usize = 8;
 
 impl HotCopies {

@@ -16,9 +16,9 @@ const LONGEST_WAIT: u64 = 16_384;
 
 #[derive(Default)]
 pub(super) struct LagBudget {
-    /// Since the job last entered windows.
+    /// The expected and the allowed lag, summed since the job last entered windows.
     total: Lag,
-    /// For how many steps that is, without the window that the shards tell ahead.
+    /// How many steps that sum covers, without the window for which the shards have reported ahead.
     steps: u64,
     /// How far the lag has run ahead of what is allowed. Calm windows lower it, but never below zero.
     excess: u64,

@@ -81,7 +81,7 @@ pub struct Windows {
     open: Option<OpenStep>,
     /// What the call that was last given out is for.
     asked: Option<Asked>,
-    /// All zeros.
+    /// The buffer for the next all-reduce, which is all zeros.
     buffer: Vec<f32>,
     verdict: Option<bool>,
     stats: WindowStats,
@@ -451,7 +451,7 @@ impl Windows {
         true
     }
 
-    /// That of the trainer's own steps, if they are in windows.
+    /// The stride of the trainer's own steps, if they are in windows.
     fn stride(&self) -> Option<Stride> {
         if let Phase::Inside(stride) = self.phase { Some(stride) } else { None }
     }

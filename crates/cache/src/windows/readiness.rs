@@ -25,7 +25,7 @@ pub(super) struct Readiness {
     timely_steps: [u64; Stride::ALL.len()],
     /// The shortest stride whose rounds have been too large.
     refused_from: Option<Stride>,
-    /// Whether a shard has said so of the present stride.
+    /// Whether a shard has said that the present stride's rounds may be too large.
     pub is_too_large: bool,
     pub lag: LagBudget,
 }
@@ -36,7 +36,7 @@ pub(super) struct View<'a> {
     tables: &'a JobTables,
     announced: &'a Announced,
     step: u64,
-    /// Of the tables that have gradients.
+    /// The learning rates of the tables that have gradients.
     rates: Vec<Option<f32>>,
     /// How many steps ahead all of the step's rows were announced.
     lead: u64,
@@ -150,7 +150,8 @@ impl View<'_> {
         if self.tables.iter().any(|it| u64::from(it.info.staleness.read_bound) < 2 * stride.steps()) {
             return Some(WhyOut::Bounds);
         }
-        // Such a job's drains have no steps, so it could not leave again, even if it trains none of its tables.
+        // If all tables began exact, the job's drains take no steps. So it could not leave windows again, even if it trains
+        // none of those tables.
         if self.tables.iter().all(|it| it.began_exact) {
             return Some(WhyOut::Bounds);
         }

@@ -21,9 +21,10 @@ pub struct WindowStep {
     pub is_closing: bool,
     /// Whether the hot rows have taken every step of the windows that end now. If not, their sums count instead.
     pub has_moves: bool,
-    /// Of the hot rows, their summed gradients and the rates in the windows that end now.
+    /// A checksum of the hot rows, their summed gradients and the rates in the windows that end now.
     pub checksum: u64,
-    /// Those moves. Only trainer 0 gives any, and only for the shards whose number is its host's, modulo the hosts.
+    /// The hot rows' moves in those windows. Only trainer 0 gives any, and only for the shards whose number is its host's,
+    /// modulo the hosts.
     pub moves: Vec<(ShardId, HotRows)>,
 }
 

@@ -15,11 +15,11 @@ const STEPS_OF_AGE: f64 = 256.0;
 /// The most that a row's first step may move it, which is `lr * sqrt(dim)`. Beyond that nearly every row would have to be hot.
 const LONGEST_FIRST_STEP: f32 = 0.3;
 
-/// In order of id, which is the same on all hosts.
+/// A job's tables in order of id, which is the same on all hosts.
 #[derive(Default)]
 pub(super) struct JobTables {
     all: Vec<JobTable>,
-    /// By handle.
+    /// Each table's position in that order, by its handle.
     places: Vec<Option<usize>>,
 }
 
@@ -27,7 +27,7 @@ pub(super) struct JobTable {
     pub handle: Handle,
     pub info: TableInfo,
     pub salt: ShardSalt,
-    /// As the shards have last told it, and with this trainer's steps since.
+    /// The table's age as the shards have last reported it, plus this trainer's steps since.
     pub age: TableAge,
     /// Which of this trainer's steps last had gradients for it, and at what rate.
     pub last_trained: Option<(u64, f32)>,
@@ -88,7 +88,7 @@ impl JobTables {
         }
     }
 
-    /// The shortest that any table sets.
+    /// The shortest stride that any table sets.
     pub fn stride(&self) -> Option<Stride> {
         self.all.iter().filter_map(|it| it.info.staleness.longest_stride()).min()
     }

@@ -34,7 +34,7 @@ pub enum WhyOut {
 }
 
 impl WhyOut {
-    /// Those that one trainer can tell the others. If several are told, the first counts.
+    /// The reasons that one trainer can tell the others. If several are told, the first counts.
     const FLAGGED: [Self; 12] = [
         Self::NoStride,
         Self::Optimizer,
@@ -93,7 +93,7 @@ pub(super) struct Flags {
 }
 
 impl Flags {
-    /// How many floats they take in a job of so many tables. The first is 1 for each trainer.
+    /// How many floats the flags take in a job of so many tables. Each trainer sets the first to 1.
     pub fn floats(tables: usize) -> usize {
         2 + WhyOut::FLAGGED.len() + Stride::ALL.len() + 2 * tables
     }

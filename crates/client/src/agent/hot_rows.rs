@@ -48,7 +48,7 @@ pub(super) fn lend_moves(
     Some((Operation::Step(*objection, Some(window.into()), *why_out), lent))
 }
 
-/// Puts those together again.
+/// Undoes [`lend_moves`].
 pub(super) fn take_moves(operation: &Operation, lent: &[LentRows], borrowed: &Borrowed) -> Option<Operation> {
     let mut operation = operation.clone();
     if lent.iter().map(|it| it.floats as usize).sum::<usize>() > MAX_MEMORY_BYTES / size_of::<f32>() {
@@ -74,7 +74,7 @@ pub(super) fn lend_hot_rows(
     Some(lent)
 }
 
-/// Puts them back.
+/// Undoes [`lend_hot_rows`].
 pub(super) fn take_hot_rows(answer: &mut Answer, lent: &[LentRows], borrowed: &Borrowed) -> Option<()> {
     if let Answer::HotRows(windows) = answer {
         for (window, lent) in windows.iter_mut().zip(lent) {

@@ -13,7 +13,7 @@ use speck_cipher::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 /// A connection repeats the same few numbers: a job's two, and a writer for each shard.
 const REMEMBERED: usize = 32;
 
-/// 0 stands for none on both sides.
+/// One namespace's permutation. It keeps 0, which stands for no job or writer.
 pub(super) struct Aliases {
     cipher: Speck64_128,
     inward: [(u64, u64); REMEMBERED],

@@ -14,7 +14,7 @@ use embank_wire::{Denial, Message, Permit, Reach};
 
 use self::aliases::Aliases;
 
-/// One connection's.
+/// The guard of one connection.
 pub(crate) struct Guard {
     pub permit: Permit,
     reach: Reach,

@@ -24,7 +24,7 @@ pub(crate) struct Archive {
     pub base: Base,
     pub arriving: Option<ArrivingBase>,
     pub scrub: ScrubTimer,
-    /// Its first turn as an archive.
+    /// When the replica first ran as an archive.
     since: Option<Time>,
     pub is_load_due: bool,
     /// See [`crate::Replica::pause_loads`].
@@ -33,11 +33,11 @@ pub(crate) struct Archive {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Base {
-    /// It has none, or a damaged one.
+    /// The archive has no base, or a damaged one.
     Missing,
     /// The disk has been asked for its manifest. A log that `starts_at_first_entry` needs none.
     Unread { starts_at_first_entry: bool },
-    /// Its size, and how many bytes the replica had logged when it began.
+    /// The base's size, and how many bytes the replica had logged when the base began.
     Whole { bytes: u64, logged_before: u64 },
 }
 
@@ -48,7 +48,7 @@ pub(crate) struct ArrivingBase {
     /// The open extent ends once so many bytes have come.
     extent_ends_at: u64,
     logged_before: u64,
-    /// All of it is on its way to the disk.
+    /// Whether all of the base has been handed to the disk.
     pub is_whole: bool,
 }
 

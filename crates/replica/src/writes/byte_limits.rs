@@ -11,12 +11,12 @@ use embank_wire::{Full, Refusal, TableSet};
 #[derive(Default)]
 pub(crate) struct ByteLimits {
     limits: Vec<Limit>,
-    /// The tables that are under any.
+    /// The tables that are under any limit.
     limited: TableSet,
 }
 
 struct Limit {
-    /// Those of the namespace and of all below it, hidden ones too.
+    /// The tables of the namespace and of all below it, hidden ones too.
     tables: TableSet,
     share_bytes: u64,
     /// Writes that can add this much need no new count, which takes a look at every table.

@@ -21,7 +21,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const NEW_TOKENS_AT_ONCE: usize = 8;
 
 pub(super) struct Admission {
-    /// It is in the model's namespace.
+    /// How to connect to a coordinator, in the model's namespace.
     security: Security,
     coordinators: Vec<String>,
     /// The tokens that a coordinator has vouched for, and when each expires.
@@ -84,7 +84,7 @@ impl Admission {
         }
     }
 
-    /// `None` if no coordinator has answered.
+    /// Asks a coordinator what the `token` grants. It gives `None` if no coordinator has answered.
     async fn ask(&self, token: &str) -> Result<Option<Grant>, Status> {
         let security = self
             .security

@@ -21,7 +21,7 @@ pub(super) const NO_FLOATS: usize = usize::MAX;
 
 #[derive(Default)]
 pub(crate) struct Mentions {
-    /// It changes no result, and keeps anybody from choosing ids that collide.
+    /// The seed changes no result, and keeps anybody from choosing ids that collide.
     pub(super) hash_seed: u64,
     pub(super) tables: Vec<SummedTable>,
     table_numbers: HashTable<(TableId, u32)>,
@@ -30,7 +30,7 @@ pub(crate) struct Mentions {
     pub(super) row_count: usize,
     /// The rows' numbers, in a hash table with linear probing. Its length is 0 or a power of two.
     index: Vec<u32>,
-    /// Those that have been counted and not yet added up.
+    /// The mentions that have been counted and not yet added up.
     pub(super) all: Vec<Mention>,
     /// How many of those there were after each block.
     pub(super) block_ends: Vec<usize>,
@@ -42,10 +42,10 @@ pub(crate) struct Mentions {
 /// What a round brings one table.
 pub(crate) struct SummedTable {
     pub id: TableId,
-    /// Among the shard's tables, when it was first counted.
+    /// The table's position among the shard's tables, when it was first counted.
     pub place: usize,
     pub dim: usize,
-    /// Of its admitted rows.
+    /// How many updates its admitted rows get.
     pub updates: u64,
     pub writes: EntryWrites,
 }

@@ -39,7 +39,7 @@ struct StepRule {
     optimizer: Optimizer,
     step: Step,
     is_exact: bool,
-    /// As it is after the round.
+    /// The table's calendar as it is after the round.
     calendar: Calendar,
 }
 
@@ -101,7 +101,7 @@ impl StepRule {
 
 /// One of a round's tables.
 pub(super) struct SteppedTable<'a> {
-    /// Among the shard's tables.
+    /// The table's position among the shard's tables.
     place: usize,
     stepper: Stepper<'a>,
     /// The number of a table of the round that has the same rule, which may be this one.
@@ -175,7 +175,7 @@ impl Finisher for Steps<'_, '_> {
 }
 
 impl Steps<'_, '_> {
-    /// Finds a row and lets it wait. One that has a move, or whose floats must be decoded, is changed at once.
+    /// Finds a row and queues its step. A row that has a move, or whose floats must be decoded, is changed at once.
     #[inline(always)]
     fn take(&mut self, number: usize, sum: &SummedRow, gradient: &[f32]) {
         let SteppedTable { place, ref stepper, .. } = self.stepped[sum.table as usize];

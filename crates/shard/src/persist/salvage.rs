@@ -49,7 +49,7 @@ pub fn salvage<F: Fs>(
             )
             .into());
         }
-        // A log hears last of all that its last records are committed.
+        // A log learns only later that its last records are committed.
         if overrules(&copies[0].1, copy, copy.log_end().1) {
             damage.push(format!(
                 "{}the last records are left out, since the other copy went on without them. If that was after an \

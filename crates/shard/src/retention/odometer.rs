@@ -16,7 +16,8 @@ const GAPS_AN_AGE: u64 = 4;
 /// They are thinned out whenever their number is a multiple of this.
 const NEW_MARKS: usize = 32;
 
-/// It runs only while its table is open and can lose rows or candidates to a limit.
+/// Counts the rows that are pushed to one table. It runs only while the table is open and can lose rows or candidates to a
+/// limit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Odometer {
     /// Some entries, oldest first, each with the count before it. The first is where the odometer started.

@@ -124,7 +124,7 @@ impl Shard {
     }
 }
 
-/// In order of first mention.
+/// Each nominated row with its occurrences on all hosts, in order of first mention.
 ///
 /// Whether a mention is its row's first cannot be predicted, and a general hash table branches on that. This one takes
 /// both cases alike, and is so sparse that it seldom has to probe further.

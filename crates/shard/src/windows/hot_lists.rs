@@ -20,11 +20,11 @@ use crate::table::{RowBatch, current_floats};
 const MAX_BYTES: usize = 4 << 20;
 const MAX_JOBS: usize = 1024;
 
-/// Oldest first.
+/// The lists of all jobs, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HotLists(VecDeque<JobLists>);
 
-/// As the round that ends window j has left them.
+/// One job's lists, as the round that ends window j has left them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JobLists {
     job: JobId,
@@ -70,7 +70,7 @@ impl HotLists {
         self.0.iter_mut().filter(|it| it.author == author).for_each(|it| it.is_after_flush = true);
     }
 
-    /// Those that a `read` asks for.
+    /// The lists that a `read` asks for.
     pub fn asked_by(&self, read: &Read) -> Option<&JobLists> {
         let ReadKind::Window { hot_of: Some(job), .. } = read.kind else { return None };
         self.0.iter().rfind(|it| it.job == job)

@@ -24,12 +24,12 @@ pub struct WindowRound {
     pub elected: RowList,
     /// See [`embank_wire::WindowAnswer::is_too_large`].
     pub is_too_large: bool,
-    /// That of window j + 2.
+    /// The lag that is expected in window j + 2.
     pub lag: Lag,
 }
 
 impl WindowRound {
-    /// That of these tagged `pushes`, if they end a window. It has elected nobody yet.
+    /// The window's round that these tagged `pushes` make, if they end a window. It has elected no rows yet.
     pub(crate) fn of(pushes: &[Push]) -> Option<Self> {
         let Part::Window { stride } = pushes.first()?.tag.as_ref()?.part else { return None };
         let parts = || pushes.iter().filter_map(Push::window);

@@ -31,7 +31,8 @@ pub(crate) struct Seats {
 }
 
 impl Seats {
-    /// Whoever had the seat before has come back as this `writer`, or was of an earlier job of the same name.
+    /// Gives `writer` the seat. Whoever had it before has come back as this writer, or was of an earlier job of the same
+    /// name.
     pub fn take(&mut self, writer: WriterId, seat: Seat) {
         if self.taken.insert(writer, seat) != Some(seat) {
             let is_another = |it: &Seat| (it.term, it.host) != (seat.term, seat.host);
@@ -40,7 +41,7 @@ impl Seats {
         }
     }
 
-    /// For a `writer` that has been closed. If it still held gradients, they were for some of the `lacking` tables.
+    /// Frees the seat of a closed `writer`. If it still held gradients, they were for some of the `lacking` tables.
     pub fn leave(&mut self, writer: WriterId, lacking: Option<TableSet>) {
         self.abandoned.extend(self.taken.remove(&writer).zip(lacking));
         if self.abandoned.len() > MOST_ABANDONED {

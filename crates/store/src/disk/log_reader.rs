@@ -23,7 +23,7 @@ pub(super) struct SoundLog {
     /// Oldest first. Within a run each file takes up where the one before left off. What follows a damaged record counts as
     /// a file of its own, and so begins a new run. A reader that stops at damage finds one run at most.
     pub runs: Vec<Vec<LogFile>>,
-    /// The highest that any file mentions before its first damage.
+    /// The highest watermarks that any file mentions before its first damage.
     pub marks: Watermarks,
 }
 

@@ -47,13 +47,13 @@ class Watch:
         groups: Sequence[Group],
         only_training: bool = False,
     ) -> None:
-        """It takes the place of any that `owner` has on this thread. ``groups`` has the expected calls."""
+        """Replaces any watch that ``owner`` has on this thread. ``groups`` has the expected calls."""
         self._modules, self.groups, self._only_training = modules, groups, only_training
         self._watchers, self._owner = WATCHERS.by_id, id(owner)
         self._last_step, self._with_grad = Trainer.steps + _STEPS_WATCHED, torch.is_grad_enabled()
         self.calls: list[Request] = []
         self.in_train_mode: set[TableModule] = set()
-        """The modules that were so at the first of the calls."""
+        """The modules that were in train mode at the first of the calls."""
         self._watchers[self._owner] = self
 
     def note(self, request: Request, training: bool, with_grad: bool) -> None:
@@ -77,7 +77,7 @@ class Watch:
 
 
 class _Watchers(threading.local):
-    """Those who are learning to guess this thread's calls."""
+    """This thread's open watches, by their owners."""
 
     def __init__(self) -> None:
         self.by_id: dict[int, Watch] = {}
@@ -113,7 +113,7 @@ class Group:
         return [Group(*it, training) for it in split_by(_OWNERS, modules, calls)]
 
     def serve(self, call: Call) -> None:
-        """Gives it its rows, unless they were fetched before a write that they would lack."""
+        """Gives the call its rows, unless they were fetched before a write that they would lack."""
         if self._fetched_in is None:
             self._fetch()
         elif self._fetched_in != self._state():
@@ -167,7 +167,7 @@ class Group:
 
 
 def _expected_form(module: TableModule, call: Call) -> Form | None:
-    """As the module has wanted its rows the last time, if that fits these ids."""
+    """The form of the module's latest output, if that fits this call's ids."""
     last = module._calls.form
     form = last and (call.form if last.offsets else last)
     return form if form and form.ids == call.packs[0].ids else None
@@ -183,9 +183,9 @@ class Calls(threading.local):
 
     def __init__(self) -> None:
         self.ready: list[Call] = []
-        """Those that are in a group."""
+        """The calls that are in a group, and wait for their ``forward``."""
         self.form: Form | None = None
-        """That of the latest call, unless it had weights or was a collection's."""
+        """The form of the latest call's output, unless that call had weights or was a collection's."""
         if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
             return
         self._lock = threading.Lock()
@@ -234,7 +234,7 @@ class Calls(threading.local):
             self._without_graph.append(call)
 
     def forget(self) -> None:
-        """After a step. Rows that were fetched for an earlier pass would lack it."""
+        """Forgets the remembered calls after a step, since their rows lack that step."""
         self._earlier.clear()
         self._without_graph.clear()
 
@@ -243,7 +243,7 @@ class Calls(threading.local):
 
 
 def new_calls(requests: Sequence[Request]) -> list[Call]:
-    """It returns at once. Another thread removes the duplicates."""
+    """Makes a call for each request, and returns at once. Another thread removes the duplicate ids."""
     paddings, wanted = [], []
     for module, asked, _ in requests:
         paddings.append(padding := None if module.padding_idx is None else module._padding())

@@ -90,7 +90,7 @@ class Converted(TableModule):
             self._follow_padding(only_if_unsure=True)
 
     def _takes_padding_for_zeros(self) -> bool:
-        """A bag never looks its padding up, but its weight shows that row."""
+        """Whether ``weight`` shows zeros in the padding's row. A bag never looks that row up."""
         return self._pads_with_zeros if isinstance(self, nn.Embedding) else self._has_unstored_padding
 
     def _follow_padding(self, only_if_unsure: bool = False) -> None:
@@ -116,7 +116,10 @@ class Converted(TableModule):
         self._followed_through = table._opened
 
     def _warn_of_old_memory(self) -> None:
-        """Only warns, since the tensor may as well be one that nobody reads again."""
+        """Warns if a tensor still shares the weight's memory from before ``convert``.
+
+        It is no error, since the program may never read that tensor again.
+        """
         for module in self._banks[0].modules:
             vars(module)["_has_checked_memory"] = True
         if _old_address(self._banks[0]):
@@ -151,7 +154,8 @@ def convert_in_place(modules: Sequence[Plain], bank: Bank, device: torch.device)
     place = device if is_meta else parameter.device
     _swap(parameter, old := new_weight(bank, parameter.dtype, place, parameter.requires_grad))
     bank.weight = ref(parameter)
-    # What has kept the old insides, as a graph does, finds NaN and can leave no gradient.
+    # An autograd graph from before `convert` still has the old tensor. It now finds NaN there, and its
+    # backward pass raises.
     old.data = old.new_full((1, 1), torch.nan).expand(old.shape)
     old.requires_grad_().register_hook(_refuse_old_graph)  # type: ignore[no-untyped-call]
     for plain in modules:

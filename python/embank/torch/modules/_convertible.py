@@ -1,4 +1,4 @@
-"""Finds a model's embeddings, and refuses those about which it says something that a table cannot follow."""
+"""Finds a model's embeddings, and refuses those with a setting that a table cannot reproduce."""
 
 from __future__ import annotations
 
@@ -115,7 +115,9 @@ def _check_movable(name: str, module: Plain) -> None:
 
 
 def _attached_rule(name: str, weight: torch.Tensor, given: Optimizer | None) -> Optimizer | None:
-    """That of ``apply_optimizer_in_backward``, if it leaves the rows alone that a batch does not use."""
+    """The table's optimizer: the ``given`` one, or else the one that ``apply_optimizer_in_backward`` has
+    attached. An attached one must leave the rows alone that a batch does not use.
+    """
     if not (attached := vars(weight).get("_in_backward_optimizers")):
         return given
     kind, group, rule = type(attached[0]), attached[0].param_groups[0], None
@@ -161,7 +163,11 @@ def _torchrec_configs(model: nn.Module) -> dict[nn.Module, Any]:
 
 
 def _own_init(name: str, module: Plain, config: Any) -> Init | None:
-    """How the model says that the rows start. Only on the ``meta`` device has that not happened yet."""
+    """The initialiser that the module's config or ``reset_parameters`` describes, if any.
+
+    A module on the ``meta`` device has no weights to import, so there it raises if a table cannot follow
+    that.
+    """
     pytorchs = nn.Embedding.reset_parameters, nn.EmbeddingBag.reset_parameters
     if config is not None:
         source, init = "init_fn", traced_init(config.init_fn, module)

@@ -31,7 +31,7 @@ _VALUES_AN_IMPORT = 64 << 20
 
 @dataclass
 class NewTable:
-    """One table to be: a parameter, and the modules that share it."""
+    """A table that ``convert`` is about to make: a parameter, and the modules that share it."""
 
     name: str
     parameter: torch.Tensor
@@ -42,7 +42,7 @@ class NewTable:
     storage: Storage | None = None
 
     def settings(self, staleness: Staleness | None) -> dict[str, Any]:
-        """To open it with."""
+        """The arguments with which to open the table."""
         own = {"optimizer": self.optimizer, "retention": self.retention, "storage": self.storage}
         return {"dim": self.parameter.shape[1], "staleness": staleness, **own}
 
@@ -103,7 +103,7 @@ def create_tables(
 
 
 def _is_same_distribution(one: Init, other: Init) -> bool:
-    """Seeds aside, and in the float32 in which a table keeps these settings."""
+    """Ignores the seeds, and compares in float32, in which a table keeps these settings."""
     return type(one) is type(other) and np.allclose(astuple(one)[:2], astuple(other)[:2], rtol=1e-6, atol=0)
 
 
@@ -143,13 +143,18 @@ def _create_alone(client: Client, info: TableInfo, weight: torch.Tensor, overwri
 
 
 def _find_loaded(client: Client, names: set[str]) -> dict[str, TableInfo]:
-    """Those that a restore or a plain import has made, and not a worker that converts at the same time."""
+    """The tables among ``names`` that a restore or a plain import has made, and not another worker's
+    ``convert``.
+    """
     loaded = {it["name"] for it in client.status()["tables"] if it["is_imported"]} & names if names else ()
     return {name: info for name in loaded if (info := client._existing(name))}
 
 
 def _import(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bool) -> None:
-    """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
+    """Imports the weight, or waits for another worker's import of it.
+
+    Workers without a process group all try, and each import cancels any earlier one.
+    """
     wait_s = _FIRST_WAIT_S
     while True:
         with suppress(embank.Conflict, embank.TableDropped):

@@ -14,11 +14,11 @@ from embank.torch.tensors._lookup import Ids, host_ids
 
 
 class Bags(NamedTuple):
-    """Those of one bank, by table, feature and sample."""
+    """The bags of one bank, in order of table, feature and sample."""
 
     ids: Ids
     ends: Ids
-    """Of each table's ids."""
+    """Where each table's ids end."""
     lengths: Ids | None
     """``None`` if each bag has one id. Like the ``weights``, they are a copy."""
     weights: Tensor | None

@@ -149,7 +149,7 @@ class FetchTogether:
 
     @staticmethod
     def attach(model: nn.Module) -> None:
-        """To any module that has several tables, and a ``forward``."""
+        """Adds the hooks to ``model``, if it has several tables and a ``forward``."""
         inside = [it for it in model.modules() if isinstance(it, TableModule)]
         if len(inside) > 1 and type(model).forward is not nn.Module.forward:
             hooks = FetchTogether(inside)
@@ -158,7 +158,7 @@ class FetchTogether:
 
     @staticmethod
     def attach_around_all(model: nn.Module, modules: Sequence[TableModule]) -> None:
-        """To the innermost part that calls all the ``modules``, unless ``convert`` has done so."""
+        """Adds the hooks to the innermost part that calls all the ``modules``, unless ``convert`` has."""
         parts = [it for it in model.modules() if type(it).forward is not nn.Module.forward]
         inner = next((it for it in reversed(parts) if set(modules) <= set(it.modules())), model)
         owners = (getattr(it, "__self__", None) for it in inner._forward_pre_hooks.values())
@@ -185,7 +185,8 @@ class FetchTogether:
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _start(self, args: Any, kwargs: Any) -> None:
         by_key = self._by_key = self._by_key or {it._key: it for it in self._modules}
-        # Modules that repeat a call have its rows. Others' may be expected by a loader, or by an outer model.
+        # A module that repeats a call in the backward pass still has its rows. And `prefetch`, or an outer
+        # model's hooks, may be fetching these modules' rows already.
         if is_in_backward() or are_expected(by_key.keys(), torch.is_grad_enabled()):
             return
         refuse_capture()
@@ -208,7 +209,11 @@ class FetchTogether:
                 groups += self._group(wanted, training)
 
     def _forget_in_a_new_job(self) -> None:
-        """A job that resumes has learnt nothing yet, and the one that saved must read its rows alike."""
+        """Forgets the guesses when a new job begins.
+
+        A job that resumes has none, and the job that saved must fetch its rows in the same way to get the
+        same bits.
+        """
         job = job_of(self._modules)
         if job and job.hosts > 1 and job.name != self._job:
             self._guesser, self._job = Guesser(), job.name
@@ -260,7 +265,7 @@ class _Parts:
         return paths
 
     def find(self, offsets: bytes | None) -> tuple[Path, tuple[Any, ...]] | None:
-        """Where the batch has them, if anywhere."""
+        """Where the batch has these ``offsets``, if anywhere."""
         for path in self.id_tensors if offsets else ():
             array = self.array(path)
             for index in _slices(array.shape, len(offsets or ()) // array.itemsize):

@@ -45,7 +45,10 @@ _ARRIVED: WeakValueDictionary[tuple[int, int], _Parts] = WeakValueDictionary()
 
 
 def new_port(bank: Bank, key: int) -> Tensor:
-    """For the module with that ``key``. It also leads to a frozen weight, which may be trained later."""
+    """Makes the port of the module with that ``key``.
+
+    It also leads to a frozen weight, which may be trained later.
+    """
     weight = bank.weight()
     is_trained = weight.requires_grad
     with torch.inference_mode(False), torch.enable_grad():

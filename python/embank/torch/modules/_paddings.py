@@ -16,7 +16,10 @@ if TYPE_CHECKING:
     from embank.torch.modules._table_module import TableModule
 
 _DECLARED = WeakKeyDictionary[Client, dict[int, tuple[int | None, int | None]]]()
-"""By the table's id. A handle knows only what its table had when it was opened."""
+"""The special ids that this client has declared, by the table's id.
+
+A handle knows only those that its table had when it was opened.
+"""
 
 
 class Padding(NamedTuple):
@@ -26,7 +29,7 @@ class Padding(NamedTuple):
 
 
 def paddings_by_table(modules: Iterable[TableModule]) -> dict[str, Padding | None]:
-    """A table has one if all of its modules pad with the same id."""
+    """Each table's padding. A table has one only if all of its modules pad with the same id."""
     by_table = defaultdict[str, list["TableModule"]](list)
     for module in modules:
         for name in module._table_names:

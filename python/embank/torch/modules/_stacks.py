@@ -1,4 +1,4 @@
-"""Which of a model's calls go as one. That is worked out once for each sequence of modules."""
+"""Which of a model's calls are looked up as one. That is worked out once for each sequence of modules."""
 
 from __future__ import annotations
 
@@ -22,19 +22,19 @@ class Stack(NamedTuple):
     """The calls of one-table modules of one width and device, or else a single call."""
 
     places: list[int]
-    """Among all the calls."""
+    """The positions of its calls among all the calls."""
     tables: Tables | None
-    """Those of all its modules, if there are several."""
+    """The tables of all its modules, if there are several."""
 
     def packs(self, calls: Sequence[Call]) -> Sequence[Packed]:
-        """One for all its calls, or else those of its only one."""
+        """One pack for all of the stack's calls, or the packs of its only call."""
         if self.tables is None:
             return calls[self.places[0]].packs
         return [_packed.join(self.tables, [calls[it].packs[0] for it in self.places])]
 
 
 def stacks_of(modules: Sequence[TableModule]) -> list[Stack]:
-    """For a call of each of these modules, which have one client."""
+    """The stacks for one call of each of these modules, which must have one client."""
     plans, key = modules[0]._calls.plans, tuple(map(_TRAITS, modules))
     if (stacks := plans.get(key)) is None:
         by_kind: dict[object, list[int]] = {}

@@ -44,7 +44,7 @@ class TableModule(BankModule):
     _names_its_tables = False
     """Whether its tables are named after its place in a model, so that another model may get them too."""
     _follows_padding = False
-    """Whether a lookup may change that, when a compiled graph is already running."""
+    """Whether a lookup may change ``_pads_with_zeros``, when a compiled graph is already running."""
 
     def __new__(cls, *args: Any, **options: Any) -> Self:
         """Given a scorer's ``ServedTable``, this makes a module that needs no cluster."""
@@ -193,7 +193,10 @@ class TableModule(BankModule):
         raise NotImplementedError
 
     def _pull(self, asked: Asked, forms: list[Form], *, may_recur: bool = False) -> Any:
-        """The outputs for these ids, given a form for each bank. The next call may have its kind."""
+        """The outputs for these ids, given a form for each bank.
+
+        With ``may_recur``, the next call's output may be prepared in the same form.
+        """
         if may_be_traced():
             refuse_export()
         with_grad, has_graph, parameters = torch.is_grad_enabled(), False, self._parameters
@@ -249,10 +252,13 @@ class TableModule(BankModule):
         call.rows = fetch(self._bank, call.packs, training)
 
     def _before_lookup(self, training: bool) -> None:
-        """It may raise."""
+        """Lets a subclass prepare for a lookup, or refuse it by raising."""
 
     def _refuse_other_reductions(self, trainer: Any, unit: Unit | None) -> None:
-        """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
+        """Raises if DDP or FSDP2 would average the dense gradients over other ranks than the rows' gradient.
+
+        This runs in ``forward``, since the optimizer may never have seen the model's wrapper.
+        """
         if self._banks[0].weight().requires_grad:
             trainer.check_hook(self._banks[0])
         if not (membership := trainer.membership).assumes_all_ranks:
@@ -288,7 +294,7 @@ def table_modules(model: nn.Module) -> list[TableModule]:
 
 
 def job_of(modules: Sequence[TableModule]) -> Job | None:
-    """That of the first which is in one."""
+    """The job of the first module that is in one."""
     for module in modules:
         if (bank := module._banks[0]).client._jobs and (job := bank.tables[0].job):
             return job

@@ -37,7 +37,7 @@ class Position:
         return copy_of(self._state, deepcopy)
 
     def state_with(self, later: Position, but_for: set[Path]) -> Any:
-        """Its state, with the values that ``later`` has for all entries but those."""
+        """The copied state, with ``later``'s values for all entries except those in ``but_for``."""
         state = {"all": self.state()}
         if not later._error:
             for path, value in _entries(later.state()):

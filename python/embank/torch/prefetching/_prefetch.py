@@ -124,7 +124,10 @@ def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T], lacks_batches: bool =
 
 
 def _prefetching_subclass(loader: Any, prefetcher: _Prefetcher[T]) -> type:
-    """The settings are on the class, since Lightning makes a loader of that class again with its sampler."""
+    """A subclass of the loader's class that prefetches.
+
+    It holds the settings itself, since Lightning makes a new loader of the same class to set its sampler.
+    """
     plain = type(loader)
 
     def own(self: Any) -> Any:
@@ -201,13 +204,13 @@ class Prefetching(Generic[T]):
         return {name: it for name, it in vars(self).items() if not _is_wrappers(name)}
 
     def __getattr__(self, name: str) -> Any:
-        """Trainers look for a loader's ``sampler`` or ``set_epoch``, and pass it by if it has none."""
+        """Frameworks look for a loader's ``sampler`` or ``set_epoch``, and skip a loader that has none."""
         if _is_wrappers(name):
             raise AttributeError(name)
         return getattr(self.loader, name)
 
     def __setattr__(self, name: str, value: Any) -> None:
-        """A setting such as ``epoch`` is the loader's. Only a label that a list cannot take stays here."""
+        """Sets the attribute on the loader. The wrapper keeps it only if the loader takes none, as a list."""
         if name == "loader":
             self._read_ahead = ReadAhead.of(value)
         elif not _is_wrappers(name):
@@ -226,7 +229,7 @@ class Prefetching(Generic[T]):
 
 
 class _StatefulPrefetching(Prefetching[T]):
-    """Trainers save whatever has these two methods, so only the wrapper of such a loader may have them."""
+    """Frameworks save whatever has these two methods, so only a stateful loader's wrapper has them."""
 
     def state_dict(self) -> Any:
         return state_dict_of(self.loader)
@@ -257,7 +260,7 @@ def refuse_unseen_position(key: str, stateful: object) -> None:
 
 
 def unskipped(state: Mapping[str, Any]) -> dict[str, int]:
-    """The batches that its loaders have yet to pass over. Their own positions do not count those."""
+    """How many batches each loader in ``state`` has yet to skip. Its own position omits those."""
     found = {key: it._own_parts()[0] if _is_wrapper(it) else known(it) for key, it in state.items()}
     return {key: it.to_skip for key, it in found.items() if it and it.to_skip}
 
@@ -323,7 +326,11 @@ class _Prefetcher(Generic[T]):
         return steps * self._batches_per_step if self._follows_job else self._batches_ahead
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
-        """Batches that were taken before the first step have to wait for what that shows."""
+        """Finds the ids in the batches that have no calls yet.
+
+        Batches that were taken before the first step have to wait, since only that step shows where a batch
+        keeps its ids.
+        """
         # An evaluation may leave modules in `eval()` mode until the next step begins. So their present modes
         # count only if the last batch was not trained on. In a job the first batch is not announced anyway.
         if place.job is None and job_of(self._modules):
@@ -483,10 +490,10 @@ class _Ahead(Generic[T]):
 
     batch: T
     position: Position | None
-    """The loader's, just after it gave this batch."""
+    """The loader's position just after it gave this batch."""
     modules: list[TableModule] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
-    """Those that it is expected to lead to, with their ``modules``."""
+    """The calls that the batch is expected to lead to, one for each of ``modules``."""
     is_unreadable: bool = False
     announced_for: tuple[str, int | None, int] | None = None
     """The job's name and term, and the step. Without a job, a batch is announced just once."""

@@ -71,7 +71,7 @@ class ReadAhead:
 
     def __init__(self) -> None:
         self.loops: WeakSet[Any] = WeakSet()
-        """Those that may still ask for a batch."""
+        """The loops over ``prefetch`` that may still ask for a batch."""
         self.yielded: Position | None = None
         """The position after the last batch that a loop has had, if the loader is beyond that."""
         self.taken: Position | None = None
@@ -181,7 +181,10 @@ _KEPT: set[ReadAhead] = set()
 
 
 def _release_unused() -> None:
-    """Such an iterator takes no weak reference, so only its count shows that the program has dropped it."""
+    """Drops the batches of built-in iterators that the program no longer has.
+
+    Such an iterator takes no weak reference, so only its reference count shows that.
+    """
     alone = ReadAhead()
     alone._loader = object()
     _KEPT.difference_update(

@@ -35,23 +35,27 @@ _SPARE_BYTES = 16 << 10
 # A rank that has waited so long says that it has come, so that a timeout can name the others.
 _LONG_WAIT_S = 1.0
 _HEED_THE_EXIT_EVERY = timedelta(seconds=0.1)
-# A sum on a GPU heeds nothing, and a forked process lacks the thread.
+# The exit waits no longer for the thread, since a sum on a GPU cannot be interrupted, and a forked process
+# lacks the thread.
 _LONGEST_WAIT_AT_EXIT_S = 5.0
-# Only a sum's caller gives up on it. A group that has timed out is of no more use.
+# The process groups never time out, since one that has is of no more use. The sum's caller has the timeout.
 _NO_TIMEOUT = timedelta(days=20)
 
 
 class Layout(NamedTuple):
-    """It is the same on all of a job's ranks."""
+    """How a job's ranks are arranged for the all-reduce. It is the same on all of them."""
 
     hosts: tuple[int, ...]
-    """Each rank's."""
+    """The host of each rank."""
     is_exact: bool
     """Whether floats travel in 32 bits, and not as bfloat16."""
     uses_nccl: bool
 
     def axes(self) -> list[int]:
-        """Along an axis each rank sends a message to every other, so those across hosts are short."""
+        """The size of each axis.
+
+        Along an axis each rank sends a message to every other, so the axes across hosts are kept short.
+        """
         within = math.gcd(*Counter(self.hosts).values())
         left, across = len(self.hosts) // within, list[int]()
         for size in 4, *range(2, left + 1):
@@ -80,7 +84,7 @@ def add_up(
         return received
 
     def total(slices: Tensor) -> Tensor:
-        """In one order, since ``sum()`` may take another on another processor."""
+        """Adds the slices in a fixed order, since the order of ``sum()`` depends on the processor."""
         first, *others = slices.float().unbind()
         return reduce(Tensor.add_, others, first).to(dtype)
 
@@ -143,13 +147,19 @@ class Grid:
         finalize(self, self._queue.put, None).atexit = False
 
     def progress(self) -> tuple[str, int] | None:
-        """If it is the same on all ranks, their next job can use the grid too."""
+        """The grid's name and how many sums it has finished, or ``None`` amid one.
+
+        If all ranks report the same, their next job can use the grid too.
+        """
         if self._latest is None:
             return self.name, 0
         return (self.name, self._latest.number) if isinstance(self._latest.outcome, Tensor) else None
 
     def sum(self, floats: Tensor, key: object, timeout: float, host_timeout: float = math.inf) -> None:
-        """In place. A call with the ``key`` of the last one awaits that one's sum."""
+        """Sums ``floats`` over all ranks, in place.
+
+        A call with the same ``key`` as the last one waits for that one's sum, and begins no other.
+        """
         if (latest := self._latest) is None or latest.key != key:
             latest = self._latest = _Sum(key, latest.number + 1 if latest else 1, floats)
         self._queue.put(latest)

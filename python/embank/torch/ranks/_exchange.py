@@ -44,7 +44,7 @@ class Exchange:
         known = sorted({table for _, theirs, _ in everyone for table in theirs})
         self._ranks, self._client, self.name = ranks, tables[0].client, f"embank-{everyone[0][0]}"
         self.numbers = {name: number for number, (name, _) in enumerate(known)}
-        """Of the tables of all ranks."""
+        """A number for each table that any rank has."""
         self._dims = sorted({dim for _, dim in known})
         self._groups: dict[str, Any] = {}
         self._announced = 0

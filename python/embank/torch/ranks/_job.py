@@ -32,7 +32,7 @@ _LABEL = r"([\w.-]{1,40} )?"
 # identities of its tables.
 _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
 _MEMBERSHIPS: WeakKeyDictionary[Job, ref[Membership]] = WeakKeyDictionary()
-# Those that a restore has ended. The next one of their model declares another, if that one did not.
+# The jobs that a restore has ended without declaring a successor. The model's next restore declares one.
 _SUSPENDED: WeakSet[Job] = WeakSet()
 
 
@@ -40,7 +40,7 @@ class WindowSettings(NamedTuple):
     """What an optimizer's jobs need to train in windows."""
 
     device: torch.device
-    """The model's."""
+    """The model's device."""
     skip_ramp: bool
     why_never: Literal["join", "fused"] | None
 
@@ -57,9 +57,12 @@ class Membership:
     members: Ranks
     """The ranks that are in this one's job. One that has no such table is in a job of its own."""
     members_by_store: Ranks
-    """The same, for a meeting inside a step, where DDP or ``Join`` may be using the process group."""
+    """The same ranks, meeting through the store.
+
+    That is for use inside a step, where DDP or ``Join`` may be using the process group.
+    """
     roll_call: RollCall
-    """Of those."""
+    """Tells whether all of those ranks have come to a load."""
     assumes_all_ranks = False
     """Whether the rows' gradients are averaged over all ranks only because no group was given."""
 
@@ -238,7 +241,7 @@ def label_of(name: str | None) -> str:
 
 
 def is_optimizers(name: str) -> bool:
-    """By the whole form of a job's name, since a user's may have the prefix too."""
+    """Whether an optimizer has declared the job of this name. A user's name may have the prefix too."""
     return bool(re.fullmatch(_LABEL + OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
 
 
@@ -247,12 +250,15 @@ def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
 
 
 def suspend(jobs: Sequence[Job]) -> None:
-    """For jobs that a resume or a restore has just ended."""
+    """Notes that a resume or a restore has just ended these jobs, and is to declare their successors."""
     _SUSPENDED.update(jobs)
 
 
 def end_jobs_of_other_models(tables: Sequence[Table], ranks: Ranks) -> None:
-    """After a restore of these tables, whose handles would stay in such a job, and in its history."""
+    """Ends other models' jobs over these tables after a restore.
+
+    Their handles would otherwise stay in such a job, and in the history from before the restore.
+    """
     jobs = _jobs_of_optimizers(tables)
     end_jobs(jobs, ranks, drain=False, may_lose=True)
     suspend(jobs)
@@ -291,14 +297,17 @@ class _Trained(Protocol):
 
 
 def refuse_first_rank_alone(banks: Sequence[_Trained], ranks: Ranks, call: str) -> None:
-    """Before the first collective of a ``call`` that needs all ``ranks``, if they are in one job."""
+    """Raises on rank 0 if no other rank of its job comes to ``call``.
+
+    Use it before the call's first collective, which would hang.
+    """
     for membership in dict.fromkeys(it.membership for it in banks):
         if membership and (membership.members.group, membership.members.size) == (ranks.group, ranks.size):
             membership.company.require(call, membership.tables[0].client._options["timeout"])
 
 
 def families_on_one_host(tables: Sequence[Table]) -> list[str]:
-    """Of the optimizers' jobs whose agent takes steps without telling the shards."""
+    """The families of the optimizers' one-host jobs, whose agent steps without telling the shards."""
     return [family_of(it) for it in _jobs_of_optimizers(tables) if it.hosts == 1]
 
 
@@ -307,7 +316,7 @@ def family_of(job: Job) -> str:
 
 
 def open_jobs_of(families: Sequence[str]) -> list[Job]:
-    """Those that this process is in, through any of its clients."""
+    """The open jobs of these families that this process is in, through any of its clients."""
     return [it for it in list(_OF_OPTIMIZERS) if family_of(it) in families and not it.closed]
 
 

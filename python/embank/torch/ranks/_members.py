@@ -25,10 +25,10 @@ _NEEDED = "_client", "_store", "_group_world_size", "_user_state_dicts", "_load_
 
 
 class Members:
-    """One rank's place among them. All ranks of a replica group must make it at the same point."""
+    """One rank's place in such a job. All ranks of a replica group must make it at the same point."""
 
     rates: Callable[[], list[float]]
-    """Each table's."""
+    """Gives each table's learning rate."""
     device: Callable[[], torch.device]
     has_gradients: Callable[[], bool]
 
@@ -129,7 +129,9 @@ class Members:
         self.job._flushed_at = self.job.next_step
 
     def _declare(self, tables: Sequence[Table], host_timeout: float | None, label: str) -> Job:
-        """In a term of this group's own, so that its caches are running before anyone waits for them."""
+        """Declares the job in a term of this replica group alone, so that its caches are running before any
+        other group waits for them.
+        """
         client, ranks = tables[0].client, self._ranks
         offers = ranks.gather((cache_identity(client.cache), uuid.uuid4().int >> 64 | 1 << 63))
         caches = [cache for cache, _ in offers]
@@ -159,7 +161,10 @@ class Members:
                 job.close()
 
     def before_quorum(self) -> None:
-        """A host that is cut off from the servers stays here, so the others go on without it."""
+        """Prepares for the next quorum.
+
+        A host that is cut off from the servers blocks here, and so the others go on without it.
+        """
         if self._has_failed:
             self._leave_rounds()
             self.flush()
@@ -206,7 +211,7 @@ def members_of(job: Job | None) -> Members | None:
 
 
 def end_jobs_with_members(tables: Sequence[Table]) -> None:
-    """Ends those of earlier optimizers over these tables."""
+    """Ends the torchft jobs of earlier optimizers over these tables."""
     for job in {table.job for table in tables}:
         if job and job in _MEMBERS_OF:
             job.close()

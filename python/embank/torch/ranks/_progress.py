@@ -15,7 +15,11 @@ _TELL_EVERY_S = 0.5
 
 
 class _Heard(threading.local):
-    """Of each thread, or one that waits for another would pass that one's own news back to it for ever."""
+    """How often another save has advanced.
+
+    Each thread counts for itself, or two that wait for each other would pass the same news back and forth for
+    ever.
+    """
 
     def __init__(self) -> None:
         self.count = [0]
@@ -25,7 +29,7 @@ _heard = _Heard()
 
 
 def note_another_save_advanced() -> None:
-    """For one who waits, and is waited for in turn."""
+    """Counts the progress of a save that this thread waits for as its own, since others wait for it."""
     _heard.count[0] += 1
 
 

@@ -134,7 +134,10 @@ class Quorums:
         return self._allreduce(*args, **options)
 
     def _offer_rates(self) -> None:
-        """It is each step's first collective, so it meets its like whatever a replica does afterwards."""
+        """Begins an all-reduce of a digest of the tables' learning rates.
+
+        It is each step's first collective, so the replicas stay in step whatever one of them does afterwards.
+        """
         manager = self._manager
         if self._rates or not (self.is_in_step and self.followers) or manager.num_participants() < 2:
             return
@@ -146,7 +149,10 @@ class Quorums:
         self._rates = self._allreduce(everyone, reduce_op=dist.ReduceOp.SUM), everyone, own, rates
 
     def _compare_rates(self) -> WeightError | None:
-        """A shard would refuse whichever part came later. Here the replica that has run longest is right."""
+        """The error to raise if this replica's rates differ from those of the replica that has run longest.
+
+        A shard would instead refuse whichever host's gradients came later.
+        """
         if not (self._rates and self.is_in_step):
             return None
         manager, (work, everyone, own, rates) = self._manager, self._rates

@@ -60,7 +60,10 @@ class Reducer:
         return int(roll_call.result()[0])
 
     def refuse_change(self, weight: Any, has_arrived: bool) -> None:
-        """In a backward pass. ``has_arrived`` says whether that has computed the weight's gradient."""
+        """Raises if DDP would undo a change that is made now, in a backward pass, to a dense gradient.
+
+        ``has_arrived`` says whether that pass has computed the weight's gradient.
+        """
         if (parallel := self._parallel()) is None:
             return
         if node := torch._C._current_autograd_node():
@@ -85,7 +88,10 @@ def _has_finished(reducer: Any) -> bool:
 
 
 def _averages(hook: Callable[..., Any]) -> bool:
-    """PyTorch's wrappers, such as ``fp16_compress_wrapper``, do if the hook inside them does."""
+    """Whether ``hook`` is one of PyTorch's that average.
+
+    A wrapper such as ``fp16_compress_wrapper`` averages if the hook inside it does.
+    """
     if isinstance(hook, partial):
         return _averages(hook.func)
     package, _, module = getattr(hook, "__module__", "").rpartition(".")

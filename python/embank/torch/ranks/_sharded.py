@@ -80,7 +80,10 @@ def align(states: dict[str, Any], ranks: Ranks) -> None:
 
 
 def _shards_in(state: Any, path: tuple[Any, ...]) -> Iterator[tuple[tuple[Any, ...], Any]]:
-    """With ``None`` for a fused optimizer's empty entry of a table."""
+    """TorchRec's sharded tensors by their paths.
+
+    A fused optimizer's empty entry of a table gives ``None``.
+    """
     if isinstance(state, ShardedTensor) or _has_own_offsets(state):
         yield path, state
     elif isinstance(state, dict | list):
@@ -205,7 +208,10 @@ def _optimizers_in(state: Any) -> Iterator[dict[str, Any]]:
 
 
 def _is_pytorchs(optimizer: Optimizer) -> bool:
-    """Those shard all their state, also if it was saved without FSDP. A user's own may keep some whole."""
+    """Whether it is one of PyTorch's optimizers, which shard all their state.
+
+    A user's own may keep some tensors whole.
+    """
     kinds = type(getattr(optimizer, "dense", None) or optimizer).__mro__
     return any(it is not Optimizer and it.__module__.startswith("torch.optim.") for it in kinds)
 
@@ -229,7 +235,10 @@ def _watch_steps() -> None:
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _shard_state(optimizer: Optimizer, *_args: Any) -> None:
-    """Every rank has the whole tensors, so none waits for another."""
+    """Shards an optimizer's loaded state before its step.
+
+    Every rank has the whole tensors, so none waits for another.
+    """
     if optimizer in _FITTED:
         return
     from torch.distributed.tensor import DTensor, Replicate

@@ -195,7 +195,7 @@ def save(
 def _gather_dense_state(
     state: Mapping[str, Any], client: Client, notes: Notes, ranks: Ranks
 ) -> dict[str, Any]:
-    """Only the first rank's result is whole."""
+    """The dense state to save, gathered from all ranks. Only the first rank's result is complete."""
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
 
     def moment_of(table: Table) -> str:
@@ -226,7 +226,7 @@ def _gather_dense_state(
 
 
 def _copy(saved: dict[str, Any]) -> dict[str, Any]:
-    """One that training does not change, and that takes no memory on a GPU."""
+    """A copy of ``saved`` that training does not change, and that takes no memory on a GPU."""
     refuse_unreadable(saved, leaves := tree_leaves(saved))
     tensors = (it for it in leaves if type(it) is torch.Tensor)
     return copy.deepcopy(saved, {id(it): it.detach().to("cpu", copy=True) for it in tensors})
@@ -238,7 +238,10 @@ def check_is_mapping(state: object) -> None:
 
 
 def find_banks(state: Mapping[str, Any], ranks: Ranks) -> tuple[list[Bank], dict[str, Any]]:
-    """Also those inside other objects, such as a trainer. Returns the state dicts that gave them away too."""
+    """The banks in ``state``, also those that an object such as a trainer holds.
+
+    Those show only in the object's state dict, so the state dicts are returned too.
+    """
     models = models_in(state)
     _sharded.refuse_unsupported(models)
     visit, states = Visit(banks=dict.fromkeys(banks_in(models))), {}

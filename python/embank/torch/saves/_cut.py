@@ -35,7 +35,7 @@ class SnapshotPoint:
     """
 
     transfers: _native.Transfers
-    """Only the first rank has it."""
+    """The connection that holds the cut. Only the first rank has it."""
 
     def __init__(
         self, banks: Sequence[Bank], ranks: Ranks, *, drain: bool | None, holds: bool, asks: bool = True
@@ -73,14 +73,18 @@ class SnapshotPoint:
             self.cluster, self.moments = ranks.on_first(ask_shards)
 
     def start_job_afresh(self, banks: Sequence[Bank], ranks: Ranks) -> None:
-        """After a drain. The job then goes on exactly as one that resumes from this cut."""
+        """Begins a new job after a drain, so that training goes on exactly as if it resumed from here."""
         if ranks.size > 1:
             with between_jobs(banks):
                 for bank in banks:  # Ending a job that has taken no step takes some empty ones.
                     bank.first_step = self.step
 
     def ask_shards(self, holds: bool = False) -> dict[str, Moment]:
-        """Raises if the job has been shut out: its dense state must not go with its successor's rows."""
+        """Each table's moment, as the shards have it.
+
+        It raises if another job has taken the tables over, since this job's dense state must not be saved
+        with that one's rows.
+        """
         found = self.transfers.cut(self.needed, holds)
         enforced = {name: generation for name, _, generation in found}
         for (name, *_), generations, _ in self._opened:

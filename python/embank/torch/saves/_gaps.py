@@ -1,8 +1,9 @@
 """The steps since a save that had no gradient for its tables, as after an overflow.
 
-Skipping ahead counts steps by the tables' moments, which those have not moved. So the first rank keeps a
-bound on them beside the save, and raises it before it hands over a step that would exceed it. Training does
-not depend on the store: while that fails, the shards add those steps to the tables' own counts.
+A resume with ``"skip ahead"`` counts the steps since the save by the tables' moments, which such steps have
+not changed. So the first rank keeps an upper bound on their number in a file beside the save, and raises it
+before it hands over a step that would exceed it. Training does not depend on that file: while it cannot be
+written, the shards add those steps to the tables' own counts.
 """
 
 from __future__ import annotations
@@ -41,7 +42,7 @@ def watch_gaps(client: Client, names: Collection[str], url: str, token: str, ear
 
 
 def forget_earlier_saves(client: Client, url: str, token: str) -> None:
-    """For the save of this token, once it is in force."""
+    """Stops counting for the saves before that of this ``token``. Call it once that save is complete."""
     keys = list(watched := _WATCHED[client])
     for key in keys[: keys.index((url, token))] if (url, token) in keys else ():
         if key[0] == url:
@@ -61,7 +62,9 @@ def take_over_gaps(client: Client, notes: Notes, url: str, token: str) -> int:
 
 
 def claim_gaps(client: Client, names: Callable[[], Iterable[str]]) -> None:
-    """For tables that the job's other ranks may train without this one's knowing in time."""
+    """Starts counting for these tables at once, since the job's other ranks may train them before this rank
+    knows.
+    """
     for gaps in list(_WATCHED.get(client, {}).values()):
         if gaps.unclaimed and not gaps.numbers.keys().isdisjoint(names()):
             gaps.unclaimed.clear()
@@ -92,7 +95,10 @@ def _tell_shards(client: Client, gaps: _Gaps, steps: int) -> list[str]:
 
 
 class _Gaps:
-    """Optimizers with different tables share a step, so the next begins when a table comes up again."""
+    """Counts the steps that each table of one save has missed.
+
+    Optimizers with different tables share a step, so a new step begins when a table comes up again.
+    """
 
     def __init__(self, names: Collection[str], url: str, token: str, earlier: int) -> None:
         self.url, self._token = url, token
@@ -103,7 +109,11 @@ class _Gaps:
         self._bound, self._retry_at, self.has_failed = earlier, 0.0, False
         self.elsewhere: int | None = None
         self.unclaimed: list[TableRecord] = []
-        """Of a resumed save's tables. Until this program trains one, it may only be reading another job's."""
+        """The records of a resumed save's tables.
+
+        Until this program trains one of them, it may only be reading another job's tables, and so writes no
+        bound.
+        """
 
     def note_step(self, optimizer: object, tables: Sequence[Table], stepped: list[Any]) -> bool:
         """Returns whether the save has any of these tables."""
@@ -123,7 +133,11 @@ class _Gaps:
         self._missed[[self.numbers.get(it, -1) for it in names]] -= steps
 
     def raise_bound(self, client: Client) -> int:
-        """Returns the steps that it still leaves out, since the store fails or is read-only."""
+        """Writes a higher bound if one is needed.
+
+        Returns how many missed steps the stored bound still leaves out, because the store fails or is
+        read-only.
+        """
         if self.unclaimed and not any(it.is_own for it in self.unclaimed):
             return 0
         self.unclaimed.clear()

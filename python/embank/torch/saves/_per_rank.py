@@ -53,7 +53,10 @@ def with_differences(value: Any, differences: Differences) -> Any:
 
 
 def are_only_weights(by_rank: list[Differences]) -> bool:
-    """Such as a batch norm's statistics. Those of the first rank suit any other, as DDP assumes too."""
+    """Whether the ranks differ only in float tensors, such as a batch norm's statistics.
+
+    The first rank's then suit any other, as DDP assumes too.
+    """
     return all(isinstance(it, Tensor) and it.is_floating_point() for its in by_rank for _, it in its)
 
 

@@ -95,7 +95,11 @@ def publish(  # type: ignore[misc]
         return False
 
     def hold_rows() -> None:
-        """Also for a version that is waited for: this process may be paused, and its job started anew."""
+        """Has the shards hold this step's rows.
+
+        Even a version that is waited for needs that, since this process may be paused while its job is
+        started anew.
+        """
         try:
             if not wait:
                 client._connect().await_coordinator(_PATIENCE_S)

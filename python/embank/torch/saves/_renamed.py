@@ -18,7 +18,10 @@ IF_RENAMED = (
 
 
 def features_of(banks: Iterable[Bank]) -> dict[str, list[str]]:
-    """Of each table in a collection. Such tables share a key in the state dict, so these tell them apart."""
+    """The features of each table in a collection.
+
+    Such tables share a key in the state dict, so only their features tell them apart.
+    """
     features: dict[str, list[str]] = {}
     for module in dict.fromkeys(it for bank in banks for it in bank.modules):
         for name, its in getattr(module, "_features_of", {}).items():

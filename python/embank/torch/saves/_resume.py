@@ -190,13 +190,19 @@ def _who_skips(targets: Mapping[str, Any], given: Collection[str] | None, rolls_
 
 
 def _possible_clients(targets: Mapping[str, Any]) -> list[embank.Client]:
-    """Which model an object holds shows only in its state dict, which it may lack if there is no save."""
+    """The clients that may go on to save to a folder that is still empty.
+
+    Only its state dict shows which model an object holds, and it may have none before its first load.
+    """
     banks = banks_in(models_in(targets))[:1] or [bank for it in live_modules() for bank in it._banks]
     return list(dict.fromkeys(it.client for it in banks if not it.client.closed))
 
 
 def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -> int | None:
-    """Finding it asks the objects for their state dicts, which they may lack if there is no save."""
+    """The cluster's id, if the order of the folder's saves depends on it.
+
+    Finding it asks the objects for their state dicts, which they may lack before their first load.
+    """
     if not ranks.on_first(lambda: SaveFolder(url).depends_on_cluster()):
         return None
     client = without_guests(find_banks(targets, ranks)[0], targets)[0].client
@@ -286,7 +292,7 @@ class _Resuming:
 
     @property
     def names(self) -> Collection[str]:
-        """Those of the save's tables."""
+        """The names of the save's tables."""
         return self._notes.moments.keys()
 
     def roll_back(self, source: _Source) -> None:
@@ -350,7 +356,10 @@ class _Resuming:
             held[0].client.flush(held)
 
     def _steps_in_an_old_agent(self) -> int:
-        """The most that may yet reach the rows. To shut that agent out might end a job that is alive."""
+        """The most steps that a crashed job's agent may yet deliver.
+
+        That agent is not shut out, since its job may be alive.
+        """
         tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
         saved = self._saved.get("families", ())
         families = set(saved).difference(map(family_of, open_jobs_of(saved)))
@@ -395,7 +404,9 @@ class _Resuming:
                 self._check_loaded()
 
     def _finish(self) -> None:
-        """An object that copied or set rows in its load, as to keep the best model, loads again now."""
+        """Loads again each object that copied or set rows in its first load, as one that keeps the best model
+        does. The rows are back only now.
+        """
         for bank in self._visit.banks:
             bank.saved.awaited = bank.saved.check = None
         self._visit.moment_of = None
@@ -436,7 +447,7 @@ class _Resuming:
                     )
 
     def _check_old_fingerprints(self, restored: Collection[str]) -> None:
-        """Of the tables that a roll-back to an earlier release's save leaves as they are."""
+        """Checks the tables that a roll-back to a save of format 4 or 5 leaves as they are."""
         for bank in self._banks():
             for name, saved in (self._visit.loaded.get(bank) or {}).items():
                 if name not in restored and not _migration.has_same_rows(bank.client, name, saved):

@@ -62,7 +62,11 @@ class SaveFolder:
     def listing(
         self, cluster: int | None = None, manifests: dict[int, dict[str, Any]] | None = None
     ) -> Listing:
-        """``manifests`` are those of an earlier listing. They count unless the folder was emptied since."""
+        """Lists the folder's saves.
+
+        ``manifests`` are those that an earlier listing has read, and are reused unless the folder was emptied
+        since.
+        """
         if manifests and self._manifest(last := max(manifests)).get("token") != manifests[last].get("token"):
             manifests.clear()
         return Listing(self._files, self.url, cluster, manifests)
@@ -90,7 +94,7 @@ class SaveFolder:
         self._files.publish(file_name(number, f"rows-{checkpoint}"), b"")
 
     def finish(self, number: int, dense: bytes, manifest: dict[str, Any]) -> bool:
-        """Returns whether the save exists, or else has been cancelled."""
+        """Writes the dense state and the manifest. Returns false if another save has cancelled this one."""
         if self.is_cancelled(number, manifest["token"]):
             return False
         self._files.write(file_name(number, "pt"), dense)
@@ -108,16 +112,19 @@ class SaveFolder:
         return True
 
     def withdraw(self, number: int, token: str) -> None:
-        """For the writer of a save that has failed. Its number stays taken until a later save removes it."""
+        """Removes the files of the caller's failed save.
+
+        Its number stays taken until a later save removes it.
+        """
         if self._manifest(number).get("token", token) == token:  # The folder may have been emptied.
             for ending in "json", "pt":
                 self._files.remove(file_name(number, ending))
 
     def note_move(self, listing: Listing, save: Entry, cluster: int, saver: Saver) -> None:
-        """A job that has moved to another ``cluster`` begins a new epoch with its first save.
+        """Has a job that has moved to another ``cluster`` begin a new epoch with its first save.
 
-        Its trainers come to the same epoch, whichever of them has rolled the tables back. They take along
-        the ``save`` that they have resumed from, and the last rows up to it.
+        All its trainers choose the same epoch, whichever of them has rolled the tables back. The ``save``
+        that they have resumed from moves to that epoch too, and so does the last save with rows up to it.
         """
         if self._cluster_of(listing.complete[-1], listing) not in (cluster, None):
             earlier = [
@@ -194,7 +201,10 @@ class SaveFolder:
             raise embank.FileMissing(f"that save has gone, and {path} is a later one's", path=path)
 
     def prune(self, own: Entry, listing: Listing, keep: int, spared: int | None, saver: Saver) -> None:
-        """Removes what the program's ``own`` new save makes needless. That is in force even if this fails."""
+        """Removes what the program's ``own`` new save makes needless.
+
+        The new save stands even if this fails.
+        """
         try:
             if url := own.about["tables_url"]:  # A prune there cannot see this folder's manifests.
                 _native.Files(url).publish(f"saved-{own.about['checkpoint']}", b"")
@@ -267,7 +277,10 @@ class SaveFolder:
         return {}
 
     def _cluster_of(self, save: Entry, listing: Listing) -> int | None:
-        """The one that has last rolled back to this save, or else made it. Early versions did not note it."""
+        """The cluster that has last rolled back to this save, or else made it.
+
+        Early releases did not note that.
+        """
         with suppress(embank.FileMissing, ValueError):
             if (name := file_name(save.number, f"epoch-{save.rank.epoch}")) in listing.names:
                 return int(self._files.read(name))
@@ -332,9 +345,10 @@ class SaveFolder:
             self._remove_rows(has_gone, below=own.about["checkpoint"])
 
     def _remove_rows(self, has_gone: Callable[[int], bool], below: float = math.inf) -> None:
-        """Of the saves with such numbers. A failed one's checkpoint may have passed its number on.
+        """Removes the checkpoints of the saves whose numbers ``has_gone`` accepts.
 
-        No new checkpoint takes a number ``below`` one that exists.
+        A later checkpoint may have reused the number of a failed save's. So only numbers ``below`` that of an
+        existing checkpoint are removed, which no new checkpoint takes.
         """
         url, needless, needed, tags = own_tables(self.url), dict[str, list[int]](), set[int](), []
         for note in filter(None, map(_ROWS_NOTE.fullmatch, self._files.names())):
@@ -375,10 +389,12 @@ class SaveFolder:
 
 
 def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Entry]:
-    """A save with rows yields only to ``keep`` others with rows, and one without to any other.
+    """The saves to prune once the program's ``own`` new save is complete.
 
-    Only the saves that the program may delete count, so that another's cannot push out its own. The saves
-    from before a possible successor began stay, since this program's later ones have that one's steps.
+    A save with rows goes when ``keep`` saves with rows outrank it, and one without rows when any save does.
+    Only the saves that the program may delete count, so that another program's cannot push out its own. If
+    another program may have replaced this one, the saves from before that program's first step stay, since
+    the rows of this program's later saves include the other's steps.
     """
     needless, higher, higher_with_rows = [], 0, 0
     sound = max((it.began[0] for it in listing.rivals(own)), default=-1)
@@ -394,7 +410,11 @@ def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Ent
 
 
 def _needless_trainers(own: Entry, listing: Listing, kept: Collection[Entry]) -> list[str]:
-    """A program that has trained makes a restart ask about every job that its predecessors have replaced."""
+    """The other programs' ``trainer`` files that may go.
+
+    Such a file makes a restart ask which job should go on. Once this program has trained, its own saves raise
+    that question about every job that an earlier program has replaced.
+    """
     if not own.about["has_trained_since_resume"]:
         return []
     return [

@@ -214,7 +214,10 @@ def await_background_save(url: str, *, to_end: bool) -> None:
 
 
 def refuse_unreadable(saved: dict[str, Any], leaves: list[Any]) -> None:
-    """A quick check before a save goes to the background, where a NumPy number would fail every one."""
+    """Raises now if ``resume`` could not unpickle the state, as with a NumPy number in it.
+
+    In the background, every such save would fail unnoticed.
+    """
     plain = bool, int, float, str, type(None)
     others = [it for it in leaves if type(it) not in plain and not isinstance(it, torch.Tensor)]
     if others and not _is_loadable(with_checksums(others)):

@@ -29,7 +29,7 @@ _OVERWRITE = "To replace the folder's saves, pass overwrite=True."
 @dataclass
 class _Program:
     steps: int = 0
-    """Those of all its optimizers."""
+    """How many steps all of the program's optimizers have taken."""
     earlier_steps: int = 0
     """What its last resume, from any folder, adds to that count."""
     savers: dict[str, Saver] = field(default_factory=dict)
@@ -54,17 +54,21 @@ def step_named(step: object, state: Mapping[str, Any]) -> int | None:
 
 
 class Saver:
-    """Only that of the first rank, which reads and writes the folder, is ever asked."""
+    """One program's view of one folder.
+
+    Only the first rank's is used, since it reads and writes the folder.
+    """
 
     def __init__(self, client: Client, url: str) -> None:
         self.url, self.id, self._program = url, uuid.uuid4().hex, _program(client)
         self._namespace = client.namespace or _ROOT
         self.epoch: int | None = None
-        """``None`` until it has seen the folder."""
+        """The epoch in which the program saves. It is ``None`` until the program has seen the folder."""
         self.unmoved: list[Entry] = []
-        """The saves that it goes on from, if its first save has yet to move those to the new epoch."""
+        """The saves that the program has resumed from, until its first save has moved them to the new epoch.
+        """
         self.manifests: dict[int, dict[str, Any]] = {}
-        """Those that it has read, so that frequent saves without rows need not read them again."""
+        """The manifests that have been read, so that frequent saves without rows need not read them again."""
         self._found: dict[str, bool] = {}
         """The ids of the saves that it found when it resumed, and whether each was complete then."""
         self._came_after: list[float | None] = [None, client._connected_at]
@@ -133,7 +137,10 @@ class Saver:
         return save.about.get("program") == self.id
 
     def may_delete(self, save: Entry) -> bool:
-        """A save that has been finished since the resume is the work of a program that is still alive."""
+        """Whether this program has made the save, or found it as it is now.
+
+        A save that was finished after the resume is the work of another program that is still alive.
+        """
         is_as_found = save.token in self._found and (self._found[save.token] or not save.is_complete)
         return is_as_found or self.has_made(save)
 
@@ -153,7 +160,7 @@ class Saver:
 
 
 def seats_of(client: Client) -> list[list[Any]]:
-    """Its latest places in declared jobs, by which other programs know it for a colleague."""
+    """The client's latest seats in declared jobs. They show other programs that it trains in the same job."""
     seats = dict.fromkeys(it for it in client._seats if not is_optimizers(it.job))
     return [list(it) for it in seats][-_SEATS_IN_A_SAVE:]
 

@@ -20,7 +20,7 @@ from embank.torch.ranks._ranks import Ranks, default_store
 T = TypeVar("T")
 
 _POLL_SECONDS = 0.1
-# The store may end as soon as the first rank has the outcome, so that gives the others so long to read it.
+# The first rank gives the others this long to read the outcome, since the store may end with its program.
 _SECONDS_FOR_OTHERS = 10
 
 

@@ -288,7 +288,10 @@ class LoadedVersion:
             return {name: torch.from_numpy(dense[name]).to(*it) for name, it in like.items()}
 
     def _set(self, version: Version, weights: dict[str, Tensor]) -> None:
-        """Tensors keep their identity, since a model may hold them in lists too. Their memory is new."""
+        """Gives the model a version's weights.
+
+        Each tensor gets new memory but stays the same object, since a model may hold it in a list too.
+        """
         with _CHANGE:
             for name, it in self._model.state_dict(keep_vars=True).items():
                 if name in weights and not it.is_meta:
@@ -297,7 +300,7 @@ class LoadedVersion:
             self.number, self.step = version.number, version.step
 
     def _start_afresh(self) -> None:
-        """Also in a forked process, which has none of the other threads."""
+        """Makes the locks anew. A forked process needs that too, since it has none of the other threads."""
         self._thread: _Thread = getattr(self, "_thread", None) or _Thread()
         self._lock, self._refreshing, self._has_follower = threading.Condition(), threading.Lock(), False
         self._holders, self._is_changing = self._thread.holds, False

@@ -17,7 +17,10 @@ from embank.torch.tensors._bank import Bank
 
 
 def refuse_earlier_runs_rows(banks: Iterable[Bank]) -> list[Bank]:
-    """Returns the frozen ones, which stay marked. Gradients play no part, since ranks differ in them."""
+    """Raises if a trainable table still has an earlier run's rows, and returns the frozen banks that do.
+
+    Gradients play no part in that, since ranks differ in them.
+    """
     marked = _update_marks(banks)
     trainable = (it for it in marked if it.weight().requires_grad)
     if names := [name for it in trainable for name in it.names if name in it.saved.of_earlier_run]:

@@ -54,7 +54,7 @@ _DENSE_ALONE = "To load the dense weights alone, do it inside `with embank.torch
 
 class _Gathered(threading.local):
     of_module: Loads | None = None
-    """What PyTorch copies into the weights of the module that it is loading."""
+    """What PyTorch has copied into the weights of the module that it is loading."""
     of_model: tuple[list[str], ref[nn.Module], Loads] | None = None
     """The same for a whole model. PyTorch's list of missing keys tells one call from another."""
 
@@ -120,7 +120,7 @@ def load_weight(weight: Weight, given: Tensor) -> None:
 
 
 def load(loads: Loads) -> None:
-    """In a job every rank calls it, and the first rank's rows count."""
+    """Loads these values into their tables. In a job every rank calls it, and the first rank's rows count."""
     _check(values := _values_to_load(loads))
     # Other ranks may have been given a copy of these rows, and wait for this one.
     small = [it for it in loads if it.is_small and it.membership and not record_of(it.tables[0]).is_spared]
@@ -163,7 +163,10 @@ def _has_only_our_hooks(module: nn.Module) -> bool:
 
 
 def _refit(module: BankModule, state: dict[str, Any], prefix: str) -> None:
-    """A moment loads into a weight of any height, but rows need a weight that has some."""
+    """Gives the module's entries in ``state`` the shapes of its weights.
+
+    A moment fits a weight of any height, whereas rows fit only a table that has ``num_embeddings``.
+    """
     old = _migration.take_old_moments(module, state, prefix)
     for name, bank in zip(module._names, module._banks, strict=True):
         given = state.get(key := prefix + name)
@@ -251,7 +254,10 @@ def _check_rows(bank: Bank, rows: Tensor) -> None:
 
 
 def _is_judged_together(bank: Bank) -> bool:
-    """Once a job has stepped, its other trainers may have trained a table for which this one had no ids."""
+    """Whether the job's trainers must decide together whose table this is.
+
+    Once a job has stepped, the others may have trained a table for which this trainer had no ids.
+    """
     job = bank.tables[0].job
     is_shared = (
         membership.is_shared(bank.tables[0]) if (membership := membership_of(job)) else has_others(job)
@@ -269,7 +275,7 @@ def _has_only_own_steps(table: Table) -> bool:
 
 
 def _refuse_if_anothers(bank: Bank) -> None:
-    """For a load that would change rows."""
+    """Raises if a load that changes this table's rows would discard another program's steps."""
     [table] = bank.tables
     if _is_untrained(table):
         return
@@ -415,7 +421,10 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
 
 
 def _has_begun(job: Job, banks: Iterable[Bank]) -> bool:
-    """Until then each trainer may load by itself, however late it comes."""
+    """Whether the job has begun to train.
+
+    Until then each trainer may load by itself, however late it comes.
+    """
     return job._drained_at != job.next_step or any(it.trainer for it in banks)
 
 

@@ -55,7 +55,7 @@ def upgrade_label(label: str) -> str | None:
 
 
 def aliases_in(details: str) -> list[str]:
-    """Those that go with an old result of ``save_tables``."""
+    """The moments that go with a result of ``save_tables`` of format 4 or 5."""
     expect_old_optimizers()
     return [UNNAMED, *details.partition("; at ")[2].split()]
 

@@ -32,7 +32,7 @@ class Notes:
     run: str | None = None
     """Names the files that list the tables which the job has begun to train since: see ``_runs``."""
     elsewhere: int | None = None
-    """The cluster of the program that has read them, unless that is the save's."""
+    """The cluster of the program that has read these notes, unless that is the save's."""
     steps: dict[str, int] = field(default_factory=dict)
     """See ``steps_taken``. Version 0.4 did not note them."""
 
@@ -80,13 +80,13 @@ class Ownership:
     """What a program that takes up a save can prove about its model's tables. All ranks have the same."""
 
     own: frozenset[str]
-    """The caller has named them, or this program has trained them, or goes on training them."""
+    """The tables that the caller has named, or that this program has trained or goes on training."""
     trainable: frozenset[str]
-    """It may come to train them, which proves nothing."""
+    """The tables that the program may come to train, which does not prove that they are its own."""
     made_here: frozenset[tuple[str, int]]
-    """Its ``convert`` has made them since its last save, with these ids."""
+    """The tables that the program's ``convert`` has made since its last save, with their ids."""
     left_at: frozenset[tuple[str, str]]
-    """The moments in which its loads have left them."""
+    """The tables that the program's loads have changed, each with the moment after the load."""
     is_told: bool
 
     @staticmethod
@@ -149,7 +149,7 @@ class Ownership:
 
 
 def trained_here(banks: Sequence[Bank]) -> list[str]:
-    """By an optimizer, or by the script's own calls of ``update``."""
+    """The tables that this program has trained, by an optimizer or by its own calls of ``update``."""
     return [
         table.name
         for bank in banks
@@ -159,18 +159,21 @@ def trained_here(banks: Sequence[Bank]) -> list[str]:
 
 
 def steps_taken(banks: Sequence[Bank], ranks: Ranks) -> dict[str, int]:
-    """By each table's optimizers. The table's own count leaves out the steps that had no gradient for it."""
+    """How many steps each table's optimizers have taken.
+
+    The table's own count leaves out the steps that had no gradient for it.
+    """
     return dict(on_any_rank(((name, it.steps) for it in banks for name in it.names), ranks))  # The highest.
 
 
 def trainable(banks: Sequence[Bank], ranks: Ranks) -> list[str]:
-    """Those that are not frozen, nor left out by the model's optimizers if it has any yet."""
+    """The tables that are neither frozen nor left out by the model's optimizers, if it has any yet."""
     optimized = [it for it in banks if it.trainer] or banks
     return on_any_rank((name for it in optimized if it.weight().requires_grad for name in it.names), ranks)
 
 
 def on_any_rank(names: Iterable[Name], ranks: Ranks) -> list[Name]:
-    """Ranks mostly have the same, so each sends only what the first one lacks."""
+    """The union of all ranks' ``names``, sorted. Each rank sends only those that the first one lacks."""
     own = set(names)
     first = ranks.from_first(own)
     return sorted(first.union(*ranks.gather(own - first)))

@@ -99,7 +99,10 @@ def _on_whole_matrices(op: Any, args: Any, kwargs: Options) -> Any:
 
 
 def _average_with_itself(op: Any, args: Any, kwargs: Options) -> Any:
-    """A copy that shares the rows was made to show them live, while its owner averages the other weights."""
+    """Lets a moving average of the model, such as ``AveragedModel``, pass over a table that it shares.
+
+    Such a copy is meant to show the live rows, while it averages the other weights.
+    """
     first, other = args[0], args[1] if len(args) > 1 else None
     bank, name = first.source.bank, _name(op)
     adds_nothing = name == "add" and type(other) is Rows and not (other.source.has_rows or other.source.fill)
@@ -246,7 +249,11 @@ def _for_each(op: Any, args: Any, kwargs: Options) -> Any:
 
 
 def _joint_norms(tensors: list[Any], order: float) -> dict[int, Tensor]:
-    """This is how ``clip_grad_norm_`` asks. Once DDP has averaged the dense gradients, all ranks answer."""
+    """The norms of the gradients that are spread over the ranks, by their positions.
+
+    PyTorch's ``clip_grad_norm_`` asks for them in this way, on all ranks, once DDP has averaged the dense
+    gradients.
+    """
     if any(type(it) is Rows and it.source.bank.is_under_fsdp for it in tensors):
         raise WeightError(
             "PyTorch cannot take one norm of gradients that FSDP2 has sharded and of a table's, of which "

@@ -37,16 +37,16 @@ class Run:
     url: str
     id: str
     trained: set[str] = field(default_factory=set)
-    """The tables that they know to be the job's own."""
+    """The tables that these saves know to be the job's own."""
     left_to_first: frozenset[str] = frozenset()
     """The tables for which the first rank answers, if this is another."""
     unnoted: set[str] = field(default_factory=set)
     """Those of ``trained`` whose note the store has yet to take."""
     last_save: int | None = None
-    """The number of the one that it has last made, or resumed from."""
+    """The number of the save that the job has last made, or resumed from."""
     has_saved: bool = False
     is_being_saved: bool = False
-    """In the background, so that its folder may have yet to appear."""
+    """Whether a save is running in the background, so that its folder may have yet to appear."""
 
     def note(self, names: Collection[str]) -> None:
         if not (new := sorted(set(names) - self.trained - self.left_to_first)):
@@ -79,12 +79,12 @@ def current_run(client: Client, url: str) -> Run | None:
 
 
 def run_at(client: Client, url: str) -> Run:
-    """A new one, unless this client has saved or resumed there."""
+    """The client's run at ``url``. It is a new one unless the client has saved or resumed there."""
     return current_run(client, url) or Run(url, uuid.uuid4().hex)
 
 
 def join_run(tables: Sequence[Table], url: str, run_id: str, trained: Collection[str], ranks: Ranks) -> Run:
-    """Every rank calls it, and gets the first one's id."""
+    """Puts the client in a run. Every rank calls it, and takes the first rank's ``run_id``."""
     run_id, of_first = ranks.from_first((run_id, frozenset(it.name for it in tables)))
     run = run_at(tables[0].client, url)
     run.id, run.trained, run.left_to_first = run_id, set(trained), frozenset() if ranks.is_first else of_first
@@ -94,7 +94,10 @@ def join_run(tables: Sequence[Table], url: str, run_id: str, trained: Collection
 
 
 def note_save(tables: Sequence[Table], run: Run) -> None:
-    """A job that saves elsewhere than it has resumed may be another one, and stops speaking for that run."""
+    """Notes a save, and forgets the runs that were only resumed from.
+
+    A job that saves to another folder than it has resumed from may be a fork, so it adds no more notes there.
+    """
     run.has_saved = True
     for runs in (_RUNS[client] for client in {it.client for it in tables}):
         for url in [url for url, it in runs.items() if not it.has_saved]:
@@ -116,7 +119,10 @@ def cluster_of(client: Client, transfers: _native.Transfers | None = None) -> in
 
 
 def run_on(cluster: int | None, run_id: str) -> str:
-    """What a program trains on another ``cluster`` than a save's proves nothing about that one's tables."""
+    """The run's id on another ``cluster`` than the save's.
+
+    Training there proves nothing about the tables of the save's own cluster.
+    """
     return run_id if cluster is None else hashlib.sha256(f"{run_id} {cluster}".encode()).hexdigest()[:32]
 
 
@@ -162,7 +168,7 @@ class Claims:
         self._steps += 1
 
     def _trained_by_others(self) -> list[Table]:
-        """By the job's other ranks, or by the script's own calls."""
+        """The tables that the job's other ranks, or the script's own calls, have trained."""
         tables = (table for it in self._banks if it.weight().requires_grad for table in it.tables)
         return [it for it in tables if not self._records[it].is_own and has_been_updated(it)]
 

@@ -38,7 +38,10 @@ class BankModule(torch.nn.Module):
     _pads_with_zeros = True
     """If not, ``padding_idx`` is looked up like any other id."""
     _has_unstored_padding = False
-    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
+    """Whether the padding has no stored row, and so counts as zeros.
+
+    Any update would store it, with the values of the table's ``init``.
+    """
 
     tables: tuple[Table, ...]
     padding_idx: int | None = None
@@ -95,11 +98,14 @@ class Bank:
         """Rises whenever the dense weights in an uncopied state dict may stop following the model."""
 
         self.trainer: Trainer | None = None
-        """That of the latest ``Optimizer``."""
+        """The state that the bank's latest ``Optimizer`` shares with its gradients."""
         self.first_step = 0
         """Where the next job begins. A restore may come before the optimizer is made."""
         self.steps = 0
-        """Of its optimizers, with or without a gradient for it. A resume continues the save's count."""
+        """How many steps its optimizers have taken, with or without a gradient for it.
+
+        A resume continues the save's count.
+        """
         self.holder: Callable[[], Any] = _nothing
         """A weak reference to the separate dense optimizer that has the weight, once it has stepped."""
         self.due: Sparse | None = None
@@ -160,7 +166,11 @@ class Bank:
             )
 
     def may_keep_rows(self) -> bool:
-        """A model that is not trained here may well be watching another process's training."""
+        """Whether evaluation may reuse a snapshot of the rows.
+
+        A model that is not trained in this process may be watching another process's training, and so must
+        read afresh.
+        """
         return self.is_small and self.trainer is not None
 
     def matrix(self, ids: NDArray[np.int64] | None = None) -> Values:
@@ -205,7 +215,7 @@ class Bank:
             self.reducer.refuse_change(weight, has_arrived=now == self.latest_pass)
 
     def drop_signal(self) -> None:
-        """What an unsynchronised pass has left for DDP goes with the gradient that it was about."""
+        """Clears the signal's gradient, which belongs with the weight's gradient that is being cleared."""
         if self.signal is not None:
             self.signal.grad = None
 

@@ -160,7 +160,10 @@ class _Arrived(list[tuple[Tensor, Tensor, int]]):
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _follow_signal(banks: Iterable[Any], by_pass: WeakValueDictionary[Any, _Arrived], signal: Any) -> None:
-    """For a pass that no output leads to, as under Lightning's manual optimization or ``replicate``."""
+    """Notices DDP's all-reduce in a backward pass that does not go through DDP's output.
+
+    That happens under Lightning's manual optimization, and under ``replicate``.
+    """
     if (own := signal.grad) is None:  # Its table was fetched with the others, and not used.
         return
     if (arrived := by_pass.get(backward_pass())) is None:
@@ -171,7 +174,10 @@ def _follow_signal(banks: Iterable[Any], by_pass: WeakValueDictionary[Any, _Arri
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
-    """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
+    """Notes that DDP has averaged the gradients.
+
+    From here on every rank has a gradient for each table that any rank has used, and it stands for the mean.
+    """
     by_device: dict[torch.device, dict[Any, Tensor]] = defaultdict(dict)
     for bank in banks:
         if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:

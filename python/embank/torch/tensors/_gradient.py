@@ -69,7 +69,7 @@ class Sparse:
 
     stage = Stage.FRESH
     joint: Joint | None = None
-    """That of which it is a ``Part``, until its own values are used."""
+    """The joint gradient of which this is a ``Part``, until its own values are used."""
     is_placeholder = False
     """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
@@ -157,7 +157,7 @@ class Sparse:
         return twin.inherit([self])
 
     def add_term(self, other: Sparse) -> None:
-        """Both must be in the cache."""
+        """Adds ``other`` without computing the sum yet. Both gradients must be in the cache's memory."""
         self.terms, self.own_largest = self.terms + other.terms, None
         self.inherit([self, other])
         if len(self.terms) >= _MOST_TERMS:
@@ -269,7 +269,10 @@ class Sparse:
         return self
 
     def follow_scaler(self) -> None:
-        """Whatever has become of a gradient since it was unscaled, the same step must not do so again."""
+        """Marks the gradient as unscaled if a ``GradScaler`` has unscaled its bank's in this step.
+
+        Otherwise a gradient that was replaced since would be unscaled twice.
+        """
         if self.bank.unscaled_with is not None and not self.is_unscaled:
             self.found_inf, self.is_unscaled = self.bank.unscaled_with, True
 
@@ -302,7 +305,7 @@ class Joint:
         return list(map(Part, self.banks, repeat(self), count(), self.sizes or repeat(None)))
 
     def as_gradient_of(self, bank: Bank) -> Sparse:
-        """That ``bank`` has the tables of all its own."""
+        """The whole matrix as one gradient of ``bank``, which must have the tables of all the parts."""
         return Sparse(bank, self.packed, self.values, own_largest=largest_among(self.sizes or [None]))
 
 
@@ -424,7 +427,7 @@ def gradient_of(weight: Hollow) -> Sparse | None:
 
 
 def as_rows(weight: Hollow, gradient: Tensor) -> Rows:
-    """Also for a gradient that has come through the whole weight, as that of a penalty does."""
+    """The gradient as ``Rows``, also if it has come through the whole weight, as a penalty's does."""
     if type(gradient) is Rows and gradient.source.bank is weight.source.bank:
         return gradient
     if gradient.requires_grad:
@@ -448,7 +451,7 @@ def total(terms: Sequence[Sparse]) -> Sparse:
 
 
 def add_up_terms(sources: Sequence[Sparse]) -> None:
-    """Leaves each with one."""
+    """Adds up each gradient's terms, so that it has only one."""
     if several := [it for it in sources if len(it.terms) > 1]:
         sums, largest = _packed.add_up([it.terms for it in several], torch.get_num_threads())
         for source, term, size in zip(several, sums, largest.tolist(), strict=True):
@@ -485,7 +488,7 @@ def signals_of(sources: Sequence[Sparse]) -> list[Tensor]:
 
 
 def largest_among(sizes: Sequence[Any]) -> float | None:
-    """NaN if any is, and ``None`` if any is unknown."""
+    """The largest of the sizes. It is NaN if any is, and ``None`` if any is unknown."""
     return None if None in sizes else math.nan if math.isnan(sum(sizes)) else max(sizes, default=0.0)
 
 

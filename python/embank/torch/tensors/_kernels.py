@@ -39,16 +39,16 @@ class Form:
     shape: tuple[int, ...]
     ids: int
     lengths: Ids | None = None
-    """Of the bags, unless each has one id."""
+    """The length of each bag, unless each has one id."""
     mean: bool | NDArray[np.bool_] = False
-    """For all bags, or for those of each feature."""
+    """Whether to take the mean, for all bags or for those of each feature."""
     weights: Tensor | None = None
     """One for each id, which gets no gradient."""
     columns: Ids | None = None
     """In a collection the bags go by feature and then by sample, and all its lookups share one output. These
     are each feature's first columns there."""
     offsets: bytes | None = None
-    """Those that the module was given, if the ``lengths`` come from there."""
+    """The offsets that the module was given, if the ``lengths`` come from there."""
     is_regular: bool = False
     """Whether it comes from ``regular_form``, and so may recur in every step."""
     layout: Any = field(init=False)
@@ -188,7 +188,7 @@ class _OneWidth:
     indices: Any = None
 
     def __init__(self, wanted: list[Wanted], places: list[int]) -> None:
-        """The ``places`` are those of its lookups among all."""
+        """The ``places`` are the positions of its lookups among those of all widths."""
         self._wanted, self._places, self._dim = wanted, places, wanted[0].banks[0].shape[1]
         self._forms = tuple(chain.from_iterable(it.forms for it in wanted))
         is_regular = all([it.is_regular for it in self._forms])

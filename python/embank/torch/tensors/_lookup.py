@@ -46,7 +46,10 @@ class Call:
     def __init__(self, packs: Sequence[Packed], padding: int | None) -> None:
         self.packs, self.is_announced = packs, False
         self.padding = padding
-        """A load may change that before the call is made."""
+        """The padding's id as it was when the ids were packed.
+
+        A load may change it before the call is made.
+        """
         self.rows: Sequence[Values] = ()
         """For each bank, a row for each distinct id."""
         self.group: Any = None
@@ -63,7 +66,10 @@ class Call:
 
 
 def fetch(bank: Any, packs: Sequence[Packed], for_training: bool) -> list[Values]:
-    """In one native call, and one exchange with each server. ``bank`` is any of theirs."""
+    """Fetches the packs' rows in one native call, with one exchange with each server.
+
+    ``bank`` is that of any of the packs.
+    """
     with profiled("embank::wait_for_rows"):
         if trainer := bank.trainer:
             trainer.refuse_before_step("look rows up")

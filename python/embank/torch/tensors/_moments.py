@@ -18,7 +18,7 @@ from embank.torch.tensors import _fingerprints
 from embank.torch.tensors._undrained import has_undrained_steps, is_provisional, provisional
 
 UNKNOWN = "unknown"
-"""Of a table that could not be asked. No table is ever at it."""
+"""The moment of a table that could not be asked. No table is ever at it."""
 
 REPLACED = HistoryChanged, TableDropped, StalenessChanged
 """What a handle raises once it has to be opened again."""
@@ -34,9 +34,9 @@ class TableRecord:
     is_own: bool | None = None
     """Whether this program has trained it, or has taken it over in a resume. ``None`` if not known."""
     was_made_here: bool = False
-    """By this program's ``convert``."""
+    """Whether this program's ``convert`` has made the table."""
     left_at: Moment | None = None
-    """By the last load of this program that changed its rows."""
+    """The table's moment after the last load of this program that changed its rows."""
     is_spared: bool = False
     """Whether a roll-back was told that the table is another job's. Loads then leave it alone too."""
     is_only_read: bool | None = None
@@ -44,9 +44,9 @@ class TableRecord:
     named: set[str] = field(default_factory=set)
     """The moments that state dicts have named since the last step. A drain may have come between them."""
     resumed: frozenset[str] = frozenset()
-    """Those of the save that was resumed, until the next step."""
+    """The moments of the save that was resumed, until the next step."""
     restored_at: Moment | None = None
-    """The one among them that a roll-back has brought back."""
+    """The moment among those that a roll-back has brought back."""
 
     def note_step(self) -> None:
         self.is_own, self.is_spared = True, False
@@ -97,7 +97,9 @@ def _may_lack_steps(table: Table) -> bool:
 
 
 def has_been_updated(table: Table) -> bool:
-    """By any call of this client, or by any host of its synchronous job, since the last load."""
+    """Whether any call of this client, or any host of its synchronous job, has updated the table since the
+    last load.
+    """
     return table._opened is not None and table._opened.generation() is not None
 
 

@@ -16,7 +16,10 @@ from embank.torch.tensors._lookup import Ids, host_ids
 
 
 def form_of_bags(module: Any, shape: Sequence[int], offsets: Tensor | None) -> Form:
-    """For an ``EmbeddingBag``'s input of this ``shape``. One that was expected is the same object."""
+    """The form for an ``EmbeddingBag``'s input of this ``shape``.
+
+    If a prefetched call has an equal form, that very object is returned.
+    """
     if len(shape) == 2 and offsets is None:
         return regular_form((shape[0],), module._width, shape[1], module.mode == "mean")
     if len(shape) != 1 or offsets is None or offsets.dim() != 1:
@@ -30,7 +33,10 @@ def form_of_bags(module: Any, shape: Sequence[int], offsets: Tensor | None) -> F
 
 
 def form_of_offsets(module: Any, size: int, starts: Ids) -> Form:
-    """They are checked on the host, as PyTorch's CUDA kernels do not."""
+    """The form for bags with these offsets, which are checked on the host.
+
+    PyTorch's CUDA kernels do not check them.
+    """
     if (lengths := bag_lengths(starts, size, bool(module.include_last_offset))) is None:
         return regular_form((size,), module._width)  # Most fields of a click model have one id in every bag.
     return Form(

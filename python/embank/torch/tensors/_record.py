@@ -22,7 +22,7 @@ class BankRecord:
     awaited: Tensor | None = None
     """A value that was copied into a state dict's entry, and that the table can get only by a restore."""
     check: Callable[[Bank], None] | None = None
-    """Has to pass before the rows are used again."""
+    """A check that has to pass before the rows are used again."""
     before_cut: Callable[[], None] | None = None
     """Raises if the rows do not belong with what the model has loaded, before each save or version."""
     state: object = None
@@ -53,7 +53,7 @@ class BankRecord:
             self.check = self.awaited = None
 
     def warn_of_array(self, bank: Bank) -> None:
-        """In PyTorch it would follow training, as those of the dense weights do."""
+        """Warns if the program still has an array from ``numpy()``. In PyTorch that would follow training."""
         array, self.array = self.array, None
         if array and array() is not None:
             warnings.warn(
@@ -72,7 +72,10 @@ class BankRecord:
 
 
 def _warn_if_moved(pickled: list[str], bank: Bank) -> None:
-    """Only a warning, since a model that is sent to several workers is meant to share its rows."""
+    """Warns if an unpickled model finds other rows than it was pickled with.
+
+    It is no error, since a model that is sent to several workers is meant to share its rows.
+    """
     if not all(map(is_at, bank.tables, pickled, moments_of(bank.tables))):
         warnings.warn(
             f"a pickled model does not hold the rows of {bank.names}, and this one finds other rows there "

@@ -52,7 +52,7 @@ class Trainer:
     _is_vote_outdated = False
 
     uncounted_steps = 0
-    """Those since the last push that no table's moment counts, as after an overflow: see ``_gaps``."""
+    """How many steps since the last push no table's moment counts, as after an overflow: see ``_gaps``."""
     scalers_verdict: torch.Tensor | None = None
     """Whether a ``GradScaler`` has found an overflow, if it has looked since the last push."""
 
@@ -69,12 +69,15 @@ class Trainer:
         self.has_dense = optimizer.dense is not None
         self.membership: Membership | None = None
         self.members: Members | None = None
-        """In place of that, if torchft chooses the hosts. ``ranks`` are then only this replica group's."""
+        """Takes the place of ``membership`` if torchft chooses the hosts.
+
+        ``ranks`` are then only this replica group's.
+        """
         self.exchange: Exchange | None = None
-        """There is one if several ranks step together."""
+        """Computes norms over all ranks. There is one if several ranks step together."""
         self.fsdp_units: set[Unit] = set()
         self.has_stepped = False
-        """Whether it has done so since the last backward pass."""
+        """Whether the optimizer has stepped since the last backward pass."""
         self._banks = list(map(ref, banks))
         users = Counter((it.client, name) for it in banks for name in it.names)
         self.sharing = (
@@ -121,7 +124,10 @@ class Trainer:
         return self.exchange is not None and bank not in self.sharing
 
     def norms(self, sources: Sequence[Sparse], order: float) -> list[Tensor]:
-        """Of each joint gradient. Every rank must ask for the same ones, or all that do ask raise."""
+        """The norm of each gradient over all ranks.
+
+        Every rank must ask for the same ones, or all that do ask raise.
+        """
         assert self.exchange and self.membership
         parts = [(name, *part) for it in sources for name, part in zip(it.names, it.by_table(), strict=True)]
         if self.is_in_join():
@@ -158,7 +164,10 @@ class Trainer:
         return bool(self.exchange and self.fsdp_units and not self.in_backward)
 
     def all_agree(self, is_sound: bool) -> bool:
-        """After a timeout, a second call waits for the same vote."""
+        """Votes, and returns whether all ranks' gradients are sound.
+
+        After a timeout, a second call waits for the same vote.
+        """
         if self._is_vote_outdated and self.vote.is_open:
             self._await_vote()
         self._is_vote_outdated = False
@@ -167,7 +176,10 @@ class Trainer:
         return self._await_vote()
 
     def note_failed_step(self) -> None:
-        """Its vote holds if the step is repeated, and not for another batch."""
+        """Notes that a step has raised.
+
+        The ranks' vote on it holds for a repeat, but not for another batch.
+        """
 
         def outdate() -> None:
             self.has_agreed, self._is_vote_outdated = False, True

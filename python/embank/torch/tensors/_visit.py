@@ -24,12 +24,12 @@ class Visit:
     """What copies are to name. ``None`` once the rows are back, and can be copied."""
     is_resuming: bool = False
     is_strict: bool = True
-    """If not, the model may have other tables than were saved."""
+    """If it is false, the model may have other tables than were saved."""
     may_be_ahead: bool = False
     """Whether the tables may have been trained on since the state dicts were saved."""
     banks: dict[Bank, None] = field(default_factory=dict)
     loaded: dict[Bank, Mapping[str, str] | None] = field(default_factory=dict)
-    """The moments that each was given, or ``None`` if its rows were accepted as they are."""
+    """The moments that each bank was given, or ``None`` if its rows were accepted as they are."""
     wants_rows: bool = False
 
 

@@ -68,7 +68,7 @@ class Live:
 
 
 ALIASES: WeakKeyDictionary[Live, tuple[torch.dtype, torch.device]] = WeakKeyDictionary()
-"""The values of those that a script may be keeping."""
+"""The values of the weights' aliases, such as state dicts' entries, that a script may be keeping."""
 
 
 class Weight(Hollow):

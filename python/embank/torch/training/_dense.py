@@ -74,7 +74,7 @@ class Gate:
             self._before = [(it, it.detach().clone()) for it in weights if type(it) is not Weight]
 
     def refuse_other_rules(self) -> None:
-        """Undoes a step and raises, if that has moved weights and no step has ever come here."""
+        """Undoes a step and raises, if it has moved weights without ever reaching PyTorch's rule."""
         before, self._before = self._before, []
         if not (self._is_reached or all(torch.equal(*it) for it in before)):
             for weight, value in before:

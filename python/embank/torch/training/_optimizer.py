@@ -421,7 +421,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             vars(module).pop("_followed_through", None)  # Until now any one rank may have loaded its padding.
 
     def _refuse_parted_schedules(self) -> None:
-        """A shard would refuse only one host's step, and leave the others waiting."""
+        """Raises on all ranks if their schedulers have given a table different rates.
+
+        A shard would refuse only one host's step, and leave the others waiting.
+        """
         own = {it["table"]: float(it["lr"]) for it in self._rate_groups() if "initial_lr" in it}
         first: dict[str, float] = {}
         for name, rate in (it for rates in self._ranks.gather(own) for it in rates.items()):
@@ -583,7 +586,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         return groups
 
     def _rates(self) -> Any:
-        """Each table's."""
+        """Each table's learning rate."""
         if self._rates_seen.has_changed(self._groups.tables + self._groups.added_later()):
             self._known_rates = np.array([float(group["lr"]) for group in self._rate_groups()], np.float32)
         return self._known_rates

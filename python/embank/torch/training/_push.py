@@ -64,7 +64,7 @@ class Pusher:
         is_alone = len(self._clients) == 1 or trainer.ranks.size == 1
         counted = (it.tables[0] for it in banks if it.weight().requires_grad or not is_alone)
         self.client = _only_client(counted) or self._clients[0]
-        """That of the tables that are trained."""
+        """The client of the tables that are trained."""
         self.has_pushed = False
         self._claims = Claims(banks)
         self._term: int | None = None
@@ -102,7 +102,10 @@ class Pusher:
         return sums
 
     def _rejoined(self, sources: Sequence[Sparse]) -> Sequence[Sparse]:
-        """With one gradient in place of all the parts of a ``Joint``, unless any needs adding to another."""
+        """The ``sources``, with one gradient in place of all the parts of a ``Joint``.
+
+        They stay apart if any has to be added to another.
+        """
         parts = Counter([it.joint for it in sources])
         joints = [it for it, count in parts.items() if it and count == len(it.banks)]
         if not joints or self._trainer.sharing or len({it.bank for it in sources}) < len(sources):
@@ -140,7 +143,11 @@ class Pusher:
     def push(
         self, pending: list[Sparse], present: list[Sparse], rates: Any, objects: bool, is_tentative: bool
     ) -> None:
-        """Where ranks may object, this one does so if told to, or if its rows' gradients are not sound."""
+        """Pushes the ``pending`` gradients.
+
+        Where ranks may object to a step, this one does so if ``objects`` is set, or if its rows' gradients
+        are not sound.
+        """
         for module in self._modules if is_fsdp_in_use() else ():
             module._follow_fsdp()
         if self._trainer.needs_vote() and not self._trainer.has_agreed:
@@ -257,7 +264,9 @@ class Pusher:
     def _in_host_memory(
         self, sources: list[Sparse], signals: list[Any]
     ) -> tuple[list[Any], float | None, float]:
-        """Their values, the largest of those if that is known, and the largest that DDP has told of."""
+        """The gradients' values in host memory, their largest number if that is known, and the largest that
+        DDP's signals show for any rank.
+        """
         arrays, sizes = [it.terms[0][1] for it in sources], [it.own_largest for it in sources]
         on_device = []
         for place, values in enumerate(arrays):

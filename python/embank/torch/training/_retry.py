@@ -34,7 +34,7 @@ def _copy(gradient: Any) -> Any:
 
 
 def _numbers(gradient: Tensor | None) -> Tensor:
-    """Those that this rank has."""
+    """The numbers that this rank has of a gradient."""
     if gradient is None:
         return torch.empty(0, device="cpu")
     if type(gradient) is Rows:

@@ -71,17 +71,22 @@ class RowsState:
         self._states: dict[Bank, object] = {}
         """Each bank's ``state`` at this optimizer's last step."""
         self._unclaimed = list(self._banks)
-        """The banks that are not among those."""
+        """The banks that this optimizer has yet to step."""
         self._awaited: dict[Table, tuple[str, str]] = {}
-        """From the labels that were loaded since the last step."""
+        """The kind and the moment of each table's state, from the labels that were loaded since the last
+        step.
+        """
         self._found: dict[Table, object] = {}
-        """Those that had that state at the load, with their ``resumed`` then, which a restore replaces."""
+        """The tables that had the awaited state at the load, each with its record's ``resumed`` of that time.
+
+        A restore replaces that, and so has them checked again.
+        """
         self._had_entries: WeakSet[torch.optim.Optimizer] = WeakSet()
         """The dense optimizers whose state was not empty after a step or a load."""
         self._holders: WeakSet[torch.optim.Optimizer] = WeakSet()
         """The separate dense optimizers that have stepped beside this one."""
         self._held: set[Bank] = set()
-        """The banks that those have stepped on."""
+        """The banks that those separate optimizers have stepped on."""
         self._holders_state: object = None
         """The latest dense optimizer's ``state``, which a load replaces."""
         self._has_begun = self._has_loaded = False
@@ -141,12 +146,15 @@ class RowsState:
         self._held.update(banks)
 
     def note_dense_states(self) -> None:
-        """After a step or a load."""
+        """Notes which dense optimizers have a state, after a step or a load."""
         holders = self._holders if self._dense is None else (self._dense, *self._holders)
         self._had_entries.update(filter(_has_entries, holders))
 
     def reset(self) -> None:
-        """A frozen table may be another job's, so its reset waits for its first step."""
+        """Resets the trained tables' state.
+
+        A frozen table may be another job's, so its reset waits for its first step.
+        """
         self._refuse_earlier_runs_rows()
         trained = [it for it in self._banks if it.weight().requires_grad]
         self._reset([table for it in trained for table in it.tables])
@@ -198,7 +206,11 @@ class RowsState:
             after(optimizer)
 
     def _labels(self, tables: Sequence[Table]) -> list[str]:
-        """With a key of their own, ``torch.distributed.checkpoint`` would refuse earlier files."""
+        """A label for each table's group, with its name and its state's moment.
+
+        Under a key of their own, the moments would make ``torch.distributed.checkpoint`` refuse earlier
+        files.
+        """
         is_emptied = self._dense is not None and self._is_emptied(self._dense)
         labels, undecided = [], {it.name for it in self._undecided(self._banks)}
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
@@ -265,7 +277,7 @@ class RowsState:
             del self._awaited[table]
 
     def _misfits(self, tables: Iterable[Table]) -> dict[Table, str]:
-        """Those that lack the state which was loaded, with their present moments."""
+        """The tables that lack the state which was loaded, with their present moments."""
         unsure, visit = [it for it in tables if not self._is_known_to_fit(it)], current_visit()
         may_be_ahead = visit and visit.may_be_ahead
 
@@ -411,7 +423,10 @@ def _fresh_dense_state(what: str) -> RowsMismatch:
 
 
 def _enforce_load(bank: Bank) -> None:
-    """A load that changed no row has spared the table's other trainers, since it might be an evaluator's."""
+    """Shuts out the tables' other trainers, now that this program trains after a load.
+
+    A load that changed no row has spared them, since it might have been an evaluator's.
+    """
     if not all([it._enforce_load() for it in bank.tables]) and not is_accepting():
         raise RowsMismatch(
             f"another worker has trained {bank.names} since this model loaded its state dict. Load it again "

@@ -12,11 +12,11 @@ use crate::stream::Pushes;
 
 #[derive(Default)]
 pub(super) struct Evictions {
-    /// Each table's latest that the shard has announced.
+    /// The position of each table's latest eviction that the shard has announced.
     announced: TableMap<LogIndex>,
-    /// Those that have been announced since the trainers' last call, which may turn out to have begun a pause.
+    /// The evictions that have been announced since the trainers' last call, which may turn out to have begun a pause.
     since_call: TableMap<LogIndex>,
-    /// Each table's latest in a pause of this host, and until when that pause had lasted.
+    /// Each table's latest eviction during a pause of this host, and until when that pause lasted.
     in_pauses: TableMap<(LogIndex, Time)>,
     called_at: Time,
     /// When the shard last replied, or the latest pause ended.

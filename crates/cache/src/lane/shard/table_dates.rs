@@ -21,7 +21,7 @@ pub(super) struct TableDates {
 
 struct Backdated {
     step_date: Date,
-    /// Of all its tables, so that most questions need not go through those.
+    /// The earliest date of any of the step's tables, so that most questions need not go through them all.
     earliest: Made<Date>,
     tables: TableMap<Made<Date>>,
 }

@@ -31,14 +31,15 @@ use crate::windows::WindowStep;
 /// What a host keeps for one shard from entering windows until it drains or leaves its rounds.
 pub(crate) struct Windows {
     pub stride: Stride,
-    /// How many the cluster has.
+    /// How many shards the cluster has.
     shards: u32,
     /// Each table's latest rate in the present window, and how many of its steps have had gradients.
     rates: Rates,
     trained_steps: u32,
-    /// How many pushes there had been when it began. Any further one has taken gradients out of its sums.
+    /// How many pushes the host had made when the window began. Any further push has taken gradients out of the window's
+    /// sums.
     earlier_pushes: u64,
-    /// From the latest round that was answered.
+    /// The hot rows in the latest answer to a round.
     hot: Option<Arc<WindowAnswer>>,
 }
 
