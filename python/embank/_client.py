@@ -394,7 +394,7 @@ class Client:
         return self._connect().tables(None)
 
     def _tables_among(self, names: Iterable[str]) -> dict[str, TableInfo]:
-        """Those that exist. If all do, this needs no etcd."""
+        """The tables among ``names`` that exist. If all do, this needs no etcd."""
         return {it.name: it for it in self._connect().tables(list(names))}
 
     def status(self) -> dict[str, Any]:

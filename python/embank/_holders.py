@@ -33,12 +33,12 @@ class Peers(NamedTuple):
     term_id: int
     next_step: int
     missing: frozenset[int]
-    """Those that `HostMissing` has named. The program has been told that it goes on without them."""
+    """The hosts that `HostMissing` has named. The program knows that it goes on without them."""
     of_all_terms: bool = False
 
     @staticmethod
     def of(job: "Job") -> "Peers":
-        """Those of the job's present term."""
+        """The peers of the job's present term."""
         return Peers(job.name, *job._native.ids(), job.next_step, frozenset(job._native.missing_hosts()))
 
     def include(self, holder: Holder) -> bool:
@@ -92,7 +92,7 @@ def left_behind(tables: Sequence["Table"]) -> list[Peers]:
 
 
 def find(tables: Sequence["Table"], among: Sequence[Peers]) -> dict[Peers, list[Holder]]:
-    """Those that hold gradients for any of these tables, which are of one cluster."""
+    """The peers that hold gradients for any of these tables, which are of one cluster."""
     ids = [table._open().identity()[0] for table in tables]
     holders = [Holder(*it) for it in tables[0].client._connect().gradient_holders(ids)]
     found = {peers: its for peers in among if (its := list(filter(peers.include, holders)))}

@@ -136,7 +136,7 @@ impl PartIndex {
         if location.publish(name, text.into())? { Ok(()) } else { Err(taken(location, name)) }
     }
 
-    /// Those of all parts, if any of the `names` in a folder is of one.
+    /// The indexes of all parts, if any of the `names` in a folder is a part's index.
     pub fn read_all(location: &Location, names: &[String]) -> Result<Option<Vec<Self>>> {
         let Some(parts) = names.iter().filter_map(|name| parts_in(name)).max() else { return Ok(None) };
         let mut all = Vec::<Self>::new();

@@ -282,7 +282,7 @@ pub(crate) struct RemoteJob<'a> {
     transfers: &'a Transfers,
     shard: ShardId,
     pub id: JobId,
-    /// Of its snapshot.
+    /// The log position of the job's snapshot.
     pub position: LogIndex,
     most_bytes: u64,
     calls: u64,

@@ -35,7 +35,7 @@ const LEAST_FLOATS: usize = 16;
 const PAGE_FLOATS: usize = 1024;
 /// A larger buffer gives its pages back after each use, since it may be for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
-/// One that has been used so often serves a job's steps, and keeps its pages too.
+/// A buffer that has been used so often serves a job's steps, and keeps its pages too.
 const USES_BEFORE_KEPT: usize = 8;
 
 /// A lane reads or writes only a row or two on each small page of a buffer, and finding the page then takes longer than

@@ -19,7 +19,7 @@ use crate::report::RowsHeld;
 use crate::third_holder::NEEDS_THREE_MACHINES;
 use crate::twins::{Twin, stored};
 
-/// One that is being loaded and the one that it will replace count once.
+/// A table that is being loaded and the one that it will replace count as one.
 const MAX_TABLES: usize = 4096;
 /// The tables must leave the map room for failovers. This is the most that a shard takes, while it changes hands.
 const BYTES_PER_SHARD: usize = 128;

@@ -68,7 +68,7 @@ pub(crate) struct KnownIntents {
     me: CoordinatorId,
     /// Each with when we first had it.
     noted: BTreeMap<NotedIntent, (Time, Standing)>,
-    /// Those that we have tried to store, and that still may be.
+    /// The intents that this coordinator has tried to store, and that may yet be stored.
     proposed: BTreeSet<NotedIntent>,
 }
 

@@ -110,7 +110,7 @@ impl CommitMarks {
         self.0.get(&shard)
     }
 
-    /// Those that say more than `map` does.
+    /// The marks that say more than `map` does.
     pub fn beyond(&self, map: Option<&ClusterMap>) -> Vec<CommitMark> {
         self.0.values().filter(|mark| map.is_none_or(|map| is_beyond(mark, map))).copied().collect()
     }

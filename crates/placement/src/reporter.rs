@@ -33,7 +33,7 @@ pub struct Reporter {
     /// It could not save a catalog, and its saves have not come to work since.
     is_stuck: bool,
     relay: MapRelay,
-    /// Of the shards that this server is a witness for.
+    /// The commit marks of the shards that this server is a witness for.
     marks: CommitMarks,
     mark_sender: MarkSender,
     reachability: Reachability,

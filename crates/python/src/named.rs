@@ -21,7 +21,7 @@ use crate::table::Table;
 pub(crate) struct Named {
     pub table: Py<Table>,
     pub batch: Arc<embank_rows::Batch>,
-    /// That of the ids, if the caller's arrays have a vector for each id and not for each distinct one.
+    /// The shape of the ids, if the caller's arrays have a vector for each id and not for each distinct one.
     pub shape: Option<Vec<usize>>,
 }
 
@@ -53,7 +53,7 @@ impl Named {
         self.table.get().1.dim
     }
 
-    /// That of its rows or gradients.
+    /// The shape of its rows or gradients.
     pub fn shape_of_floats(&self) -> Vec<usize> {
         [self.shape.as_deref().unwrap_or(&[self.batch.distinct().len()]), &[self.dim()]].concat()
     }

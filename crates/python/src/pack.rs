@@ -19,12 +19,12 @@ pub(crate) struct Pack {
     distinct: OnceLock<Distinct>,
     /// See [`Self::looked_up`].
     looked_up: AtomicI64,
-    /// Those that it was [`Self::joined`] from. They have its ids and its date.
+    /// The packs that it was [`Self::joined`] from. They have its ids and its date.
     joined: Vec<Arc<Pack>>,
 }
 
 pub(crate) struct Distinct {
-    /// One for each table. A pack's rows are theirs, one batch's after another.
+    /// A batch for each table. A pack's rows are theirs, one batch's after another.
     pub batches: Vec<Arc<Batch>>,
     pub rows: usize,
     /// For each id its row, and for padding the number of rows.
@@ -37,7 +37,7 @@ impl Pack {
         Self { ids, ends, padding, distinct: OnceLock::new(), looked_up: NEVER.into(), joined: Vec::new() }
     }
 
-    /// One for the tables of all these, one pack's after another. Nothing is copied or worked out yet.
+    /// One pack for the tables of all these `packs`, in their order. Nothing is copied or worked out yet.
     pub fn joined(packs: Vec<Arc<Self>>) -> Self {
         let ends = vec![0; packs.iter().map(|it| it.ends.len()).sum()];
         Self { joined: packs, ..Self::new(Vec::new(), ends, None) }
@@ -48,7 +48,7 @@ impl Pack {
         self.joined.iter().map(Arc::as_ref).chain(self.joined.is_empty().then_some(self))
     }
 
-    /// One that has these rows, and no ids to pool.
+    /// A pack that has these rows, and no ids to pool.
     pub fn of(batches: Vec<Arc<Batch>>) -> Self {
         let (rows, ends) = (batches.iter().map(|it| it.distinct().len()).sum(), vec![0; batches.len()]);
         Self {

@@ -41,7 +41,7 @@ pub(crate) enum Floats {
     /// Some of an array's, which are yet to be checked.
     Given(Arc<Array<f32>>, std::ops::Range<usize>),
     Copied(Vec<f32>),
-    /// One for each distinct row. They are checked, and never change.
+    /// A gradient for each distinct row. They are checked, and never change.
     InPlace(Values),
 }
 

@@ -38,7 +38,7 @@ pub struct Table {
     ids: Option<Ids>,
     /// How many shards the whole table has.
     shard_count: usize,
-    /// Those of its part.
+    /// The rows of the shards in this reader's part.
     shards: Arc<[Turns<Rows>]>,
     /// For [`Self::lookup`]. Each version has its own.
     pub(crate) special_ids: Arc<RwLock<SpecialIds>>,

@@ -19,7 +19,7 @@ pub(crate) struct Overview {
     pub swept: Vec<TableId>,
     /// See [`Shard::expiring_tables`].
     pub expiring: Vec<TableId>,
-    /// Those that have a `min_count`.
+    /// The tables that have a `min_count`.
     pub admitting: TableSet,
     pub ttls_ms: TableMap<u64>,
     pub highest_cutoff: LogIndex,

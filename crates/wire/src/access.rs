@@ -41,7 +41,7 @@ pub struct Permit {
     pub access: Access,
     /// The one whose names it uses.
     pub namespace: Namespace,
-    /// That of a team's token. The three plain tokens hold in every namespace.
+    /// What a team's token grants. The three plain tokens have no grant, and hold in every namespace.
     pub grant: Option<Arc<Grant>>,
 }
 
@@ -77,12 +77,12 @@ pub struct Reach {
 }
 
 impl Permit {
-    /// That of one of the three plain tokens.
+    /// The permit of one of the three plain tokens.
     pub fn plain(access: Access, namespace: Namespace) -> Self {
         Self { access, namespace, grant: None }
     }
 
-    /// That of a team's token.
+    /// The permit of a team's token.
     pub fn granted(grant: Grant, namespace: Namespace) -> Self {
         let is_owner = grant.owns.iter().any(|it| it.includes(&namespace));
         let access = if is_owner { Access::Owner } else { Access::Reader };

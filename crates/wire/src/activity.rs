@@ -33,9 +33,9 @@ pub struct HostSteps {
     pub job: String,
     /// The host's number in it.
     pub host: u32,
-    /// Those of its slowest trainer.
+    /// The times of the host's slowest trainer.
     pub times: StepTimes,
-    /// That of its latest step, if that was in windows.
+    /// The stride of the host's latest step, if that was in windows.
     pub stride: Option<Stride>,
     /// Otherwise why not, if its job has several hosts.
     pub why_out: String,

@@ -59,13 +59,13 @@ number! {
 }
 
 number! {
-    /// Of some tables' names and specs. Two conflicting maps may give one id to two tables, which this tells apart.
+    /// A hash of some tables' names and specs. Two conflicting maps may give one id to two tables, which this tells apart.
     /// 0 stands for none.
     Fingerprint(u32)
 }
 
 impl Fingerprint {
-    /// That of several tables together, or `None` if one of theirs is not known.
+    /// The fingerprint of several tables together, or `None` if one of theirs is not known.
     pub fn of(tables: impl Iterator<Item = Option<Self>>) -> Option<Self> {
         tables.map(|it| it.map(|it| u64::from(it.0))).sum::<Option<u64>>().map(|sum| Self(sum as u32))
     }

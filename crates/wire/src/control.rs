@@ -134,7 +134,7 @@ pub enum Answer {
         /// Their numbers in it, and how each has left.
         hosts: Vec<(u32, Departure)>,
     },
-    /// That of the caller's token, if it is a signed one.
+    /// What the caller's token grants, if it is a signed one.
     Grant(Option<crate::Grant>),
 }
 
@@ -281,7 +281,7 @@ pub enum ServerAnswer {
     Cut(Vec<(ShardId, u64)>, Vec<TableStats>),
     /// The load's generation.
     Drawn(Generation),
-    /// Of the shards whose primary the server is. A very old mark is no longer known.
+    /// The log marks of the shards whose primary the server is. A very old mark is no longer known.
     Marks(Vec<(ShardId, LogIndex, Option<crate::Mark>)>),
     /// What the shard goes by.
     Tables(CatalogOutline),
@@ -328,7 +328,7 @@ pub struct CatalogOutline {
 }
 
 impl CatalogOutline {
-    /// That of a `catalog`.
+    /// The outline of a `catalog`.
     pub fn of(catalog: &Catalog) -> Self {
         let Catalog { history, last_loss, last_table, .. } = *catalog;
         let tables = catalog.tables.iter().map(|table| (table.id, table.name.clone())).collect();

@@ -16,7 +16,7 @@ use crate::read::{WantedRows, WantedRowsBuilder};
 /// A set of rows takes at least so many bits for each. At most one row in as many is then wrongly found in it, which
 /// costs only a peek.
 const BITS_FOR_A_ROW: usize = 32;
-/// That of the blocks of a list that no read asks for.
+/// The shape of the blocks of a list that no read asks for.
 const ANY_SHAPE: Shape = Shape { format: Format::F32, dim: 1, state_floats: 0 };
 
 /// What a host will do with one shard's rows in the two steps after a round.

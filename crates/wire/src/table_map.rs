@@ -165,7 +165,7 @@ impl TableSet {
         if self.covers(other, |(), ()| true) { self.clone() } else { self.zip(other, |_, _| Some(())) }
     }
 
-    /// Those that are not in `other`.
+    /// The tables that are not in `other`.
     #[must_use]
     pub fn difference(&self, other: &Self) -> Self {
         self.zip(other, |ours, theirs| ours.filter(|()| theirs.is_none()))

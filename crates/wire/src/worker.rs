@@ -112,7 +112,7 @@ pub struct Read {
     pub unheard: TableSet,
     /// Who asks, for [`Rows::rounds`] and for what counts as outside.
     pub author: Author,
-    /// That of `writer`. A read of no rows is how an idle host reports it.
+    /// How far `writer` has delivered its updates. An idle host reports that in a read of no rows.
     pub progress: Progress,
 }
 

@@ -37,11 +37,11 @@ class Entries:
         self.awaited: dict[Table, str] = {}
         self.was_loaded = False
         self.accounted_for: set[Table] = set()
-        """Those for which a load has said which rows the script expects."""
+        """The tables for which a load has said which rows the script expects."""
         self.of_earlier_run: set[str] = set()
         """All the model's banks share this."""
         self.imported: set[Table] = set()
-        """Those that have just got their rows from TorchRec, whose own entries for them then load."""
+        """The tables that have just got their rows from TorchRec, whose own entries for them then load."""
         self.importable: Checkpoint | None = None
         """TorchRec's own, beside the save that was just restored. Loading it asks for its rows instead."""
         self.with_rows: Callable[[Moved], Tensor] | None = None

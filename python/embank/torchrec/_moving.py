@@ -115,7 +115,7 @@ class Model:
 
 
 class Checkpoint:
-    """One that ``torch.distributed.checkpoint`` has written. Its own reader takes each shard whole."""
+    """What ``torch.distributed.checkpoint`` has written. Its own reader takes each shard whole."""
 
     def __init__(self, place: Any, ranks: Ranks, prefix: str | None, optimizer_prefix: str | None) -> None:
         setup: Any = _storage_setup

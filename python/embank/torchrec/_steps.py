@@ -35,12 +35,12 @@ class Steps:
         self.ranks = Ranks(None)
         self.optimizer: embank.torch.Optimizer | None = None
         self.divisor = 1
-        """Of the sum of the ranks' gradients."""
+        """What the sum of the ranks' gradients is divided by."""
         self._tables, self._groups = tables, dict[str, Any]()
         self._unfinished: int | None = None
         self._is_drained = True
         self._failure: Future[None] | None = None
-        """That of the last pass's push, until it has been raised."""
+        """The failure of the last pass's push, until it has been raised."""
 
     def begin_training(self) -> None:
         """A sharder is never told that it has seen the last collection, so the first batch calls this."""

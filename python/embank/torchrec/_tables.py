@@ -34,7 +34,7 @@ class Moved:
     config: Any
     table: Table
     key: str
-    """Of its weight, in the collection's state dict."""
+    """The key of the table's weight in the collection's state dict."""
     outputs: list[str]
     """For each of its features, the key of the result."""
     settings: Mapping[str, Any]

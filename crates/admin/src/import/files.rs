@@ -44,7 +44,7 @@ pub struct ImportOptions {
 pub struct ImportSummary {
     /// How many rows.
     pub rows: u64,
-    /// Of how many values.
+    /// How many values a row has.
     pub dim: usize,
 }
 
@@ -99,7 +99,7 @@ struct Source {
     location: Location,
     exported: Option<TableInfo>,
     files: Vec<WeightsFile>,
-    /// One for each file, if they have an index.
+    /// A checksum for each file, if the files have an index.
     checksums: Vec<u64>,
 }
 

@@ -24,7 +24,7 @@ pub(super) struct Listing {
     /// The table, if embank wrote the files.
     pub exported: Option<TableInfo>,
     pub names: Vec<String>,
-    /// One for each file, if embank wrote them.
+    /// A checksum for each file, if embank wrote them.
     pub checksums: Vec<u64>,
 }
 

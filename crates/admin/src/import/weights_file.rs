@@ -83,7 +83,7 @@ impl WeightsFile {
         self.ids.is_some()
     }
 
-    /// Of the arrays that are to be imported.
+    /// The shapes of the optimizer state's arrays that are to be imported.
     pub fn state_shapes(&self) -> BTreeMap<&str, Vec<u64>> {
         self.state.iter().filter(|_| !self.no_state).map(|(name, it)| (&**name, it.shape.clone())).collect()
     }

@@ -12,7 +12,7 @@ use super::Orders;
 use crate::command::{Order, Ticket};
 use crate::config::Rank;
 
-/// A date goes by the ticket of the call for which it was noted.
+/// The dates that are in use. Each is known by the ticket of the trainer's call for which it was noted.
 #[derive(Default)]
 pub(super) struct Dates {
     shards: u32,

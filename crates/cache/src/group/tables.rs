@@ -13,7 +13,7 @@ use crate::stats::{LaneCounts, Stats};
 
 #[derive(Default)]
 pub(super) struct Tables {
-    /// By handle. A table that has failed stays, so that its handle keeps saying why.
+    /// The tables, by handle. A table that has failed stays, so that its handle keeps saying why.
     all: Vec<OpenTable>,
     pub history: History,
     /// Whether the lanes have a writer in that history, as they may even if all of its tables were dropped.

@@ -29,7 +29,7 @@ struct Stretch {
     /// The first step for which every shard has been asked for its hot rows.
     first_elected: u64,
     is_closing: bool,
-    /// By the last step of their window.
+    /// Each shard's hot rows, by the last step of their window.
     hot: BTreeMap<(u64, ShardId), Arc<WindowAnswer>>,
 }
 

@@ -178,7 +178,7 @@ impl Joints {
         self.joints.remove(place)
     }
 
-    /// Those that were announced for `step`.
+    /// The joints that were announced for `step`.
     pub fn of_step(&self, step: u64) -> impl Iterator<Item = &Joint> + Clone {
         self.joints.iter().filter(move |it| it.step == Some(step))
     }

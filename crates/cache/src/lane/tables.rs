@@ -12,7 +12,7 @@ use crate::config::{Handle, Mode, Table};
 
 #[derive(Default)]
 pub(crate) struct Tables {
-    /// By handle. One that is forgotten stays, since packs and entries may still name it.
+    /// The tables, by handle. A forgotten table stays, since packs and entries may still name it.
     all: Vec<Known>,
     /// All others.
     by_id: BTreeMap<TableId, Handle>,

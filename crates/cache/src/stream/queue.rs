@@ -17,7 +17,7 @@ pub(crate) struct Outgoing {
     /// What is sent in place of those `rows`, for as long as the shard would take it.
     pub whole: Option<Box<WholeRows>>,
     pub receipt: Receipt,
-    /// That of the oldest update. An overwrite has none, since it does not build on the row.
+    /// The date of the oldest update. An overwrite has none, since it does not build on the row.
     pub date: Option<Date>,
     /// The generations that its updates were accepted under.
     pub claims: PerTable<Claim>,
@@ -55,7 +55,7 @@ pub(crate) struct PushedRun {
 pub(crate) struct PushedEntry {
     pub slot: u32,
     pub table: TableId,
-    /// By so much its copy's version rises.
+    /// By how much the version of the row's cached copy rises.
     pub steps: u16,
 }
 

@@ -30,7 +30,7 @@ pub(super) struct Held {
 }
 
 impl PendingCuts {
-    /// Of two copies of a call the first one's snapshot stays. Returns the counts of that.
+    /// Adds a shard's snapshot to a cut, and returns its tables' counts. If the call is repeated, the first snapshot stays.
     pub fn add(&self, cut: JobId, shard: ShardId, held: Held) -> Result<Vec<TableStats>> {
         let mut cuts = self.0.lock();
         if cuts.len() >= MAX_CUTS && !cuts.contains_key(&cut) {

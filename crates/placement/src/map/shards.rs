@@ -80,7 +80,7 @@ pub struct Learner {
 }
 
 impl Learner {
-    /// One that has yet to catch up.
+    /// A learner that has yet to catch up.
     pub fn new(member: Member, replaces: ServerId) -> Self {
         Self { member, replaces, is_awaited: false, is_archive: false }
     }

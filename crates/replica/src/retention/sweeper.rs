@@ -43,7 +43,7 @@ pub(crate) struct Sweeper {
     shortened_at: LogIndex,
 }
 
-/// Of the first eviction from a table with fixed leases.
+/// A delay of the first eviction from a table with fixed leases.
 #[derive(Default)]
 struct Postponement {
     /// When its limit was last seen to be new.

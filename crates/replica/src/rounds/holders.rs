@@ -33,7 +33,7 @@ const TIME_REMEMBERED: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(crate) struct Holders {
     heard: BTreeMap<ConnectionId, Holder>,
-    /// Those whose connections have closed, and when. An idle host that dials again says nothing until its heartbeat.
+    /// The holders whose connections have closed, and when. An idle host that dials again says nothing until its heartbeat.
     away: BTreeMap<WriterId, (Holder, Time)>,
     unheard: BTreeSet<WriterId>,
     inherited_at: Time,
@@ -43,7 +43,7 @@ pub(crate) struct Holders {
 struct Holder {
     job: JobId,
     writer: WriterId,
-    /// Those that it had trained before its first part on this connection.
+    /// The tables that the host had trained before its first part on this connection.
     tables: TableSet,
     /// See [`Progress::is_undrained`].
     is_undrained: bool,

@@ -78,7 +78,7 @@ struct FreeHost {
     /// `None` until its second part.
     step_time: Option<Duration>,
     step_began: Time,
-    /// That of its latest part, if that is continued.
+    /// The step of the host's latest part, if more of that part is to come.
     unfinished_step: Option<Step>,
     /// Its last push before those that are staged.
     logged: Sequence,

@@ -392,7 +392,7 @@ impl OpenRound {
         self.parts.first().is_some_and(|part| tag_of(&part.push).part.is_drain())
     }
 
-    /// That of its job, if it ends a window.
+    /// The job's stride, if this round ends a window.
     fn stride(&self) -> Option<Stride> {
         tag_of(&self.parts.first()?.push).part.stride()
     }

@@ -20,7 +20,7 @@ pub(crate) struct CommitTimer(VecDeque<Commit>);
 struct Commit {
     index: LogIndex,
     logged_at: Time,
-    /// By the primary, and by the backup.
+    /// Whether each holder has saved the entry, beginning with the primary.
     is_saved: [bool; 3],
 }
 

@@ -23,7 +23,7 @@ const CLOSE: u64 = u64::MAX;
 pub(crate) struct Write {
     pub caller: Caller,
     pub entry: LogEntry,
-    /// That of a push.
+    /// What came with the write, if it is a push.
     pub attempt: PushAttempt,
     pub bytes: usize,
 }

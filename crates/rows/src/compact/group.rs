@@ -12,7 +12,7 @@ pub(super) const GROUP_ROWS: usize = 32;
 const GROUP_FLOATS: usize = 4096;
 /// The most that a group takes besides its rows: its header, and its columns' orders and last bytes.
 pub(super) const MAX_GROUP_BYTES: usize = 24;
-/// Of a stream's length in the header.
+/// How many bits a stream's length takes in the header.
 const LENGTH_BITS: usize = 13;
 
 /// Something about each row of a group.

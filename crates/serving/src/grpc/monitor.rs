@@ -16,7 +16,7 @@ pub struct Monitor(pub(super) Arc<Reader>);
 /// The calls for rows or dense weights so far. Those that other readers have passed on are left out.
 #[derive(Clone, Default)]
 pub struct CallCounts {
-    /// By the number of their gRPC status.
+    /// How many calls have ended, by the number of their gRPC status.
     by_code: BTreeMap<i32, u64>,
     /// The ids in those that were answered.
     pub ids: u64,

@@ -130,7 +130,7 @@ pub(crate) struct Calendar {
     longest: u32,
     /// Rounded up.
     longest_log2: u32,
-    /// Of the steps that a window has, or 0 if every step has a round.
+    /// The log2 of the steps that a window has, or 0 if every step has a round.
     stride_log2: u32,
     is_adaptive: bool,
     /// Whether rows are evicted, by a rule which relies on no host holding more steps than a row has had occurrences.

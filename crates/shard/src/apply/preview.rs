@@ -48,7 +48,7 @@ pub(crate) struct OpenRows<'a> {
 }
 
 impl Preview {
-    /// Of a round that has no parts yet.
+    /// The preview of a round that has no parts yet.
     pub fn new(step: Option<Step>, hosts: u32) -> Self {
         let terms =
             RoundTerms { step, hosts, is_exact: true, rules: Round::RULES, stride: None, trained_steps: 1 };

@@ -50,12 +50,12 @@ pub struct Growth {
 }
 
 impl Growth {
-    /// That of no pushes.
+    /// The growth before any push is added.
     pub fn new(shard: &Shard) -> Self {
         Self { hash_seed: shard.config.hash_seed, seen: HashTable::new(), bytes: 0 }
     }
 
-    /// That of all pushes so far.
+    /// How many bytes all pushes so far would add to the shard.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

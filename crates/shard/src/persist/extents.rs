@@ -22,7 +22,7 @@ const TOMBSTONES_PART: u64 = 32;
 pub(crate) struct Extents {
     /// Oldest first.
     all: Vec<Extent>,
-    /// Those that go with the next manifest. Their ids are not free until then.
+    /// The extents that the next manifest drops. Their ids are not free until then.
     forgotten: Vec<ExtentId>,
     /// The latest removal whose tombstone has gone with its extent. Only damage or a low disk takes one that a salvage needs.
     pub lost_through: LogIndex,

@@ -53,7 +53,7 @@ pub(crate) struct ShardTable {
     /// The sum of the rows' versions, each counted from the start of its era.
     pub versions: u64,
     pub removed: RemovedIds,
-    /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
+    /// The tombstones that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
     tombstones: VecDeque<Tombstone>,
     /// How many of those, from the oldest on, have been saved early.
     early_tombstones: usize,

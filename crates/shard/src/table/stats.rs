@@ -75,7 +75,7 @@ pub(crate) struct PushStats {
 }
 
 impl PushStats {
-    /// Those of a new table that inherits the rows in the entry `index`.
+    /// The counts of a new table that inherits the rows in the entry `index`.
     pub fn for_heir(self, was_loading: bool, index: LogIndex) -> Self {
         let Self { version_bound, removed_at, state_reset_at, time_offset_ms, origin, .. } = self;
         let was_never_open = was_loading && !self.rewinds.is_pending();

@@ -29,7 +29,7 @@ pub(super) struct DiskLog {
     /// Synced and full, oldest first.
     closed: VecDeque<LogFile>,
     newest: LogFile,
-    /// Each one's name and length. They pass for drafts, so a restart removes them.
+    /// The name and length of each spare file. They are named like drafts, so a restart removes them.
     spares: Vec<(String, u64)>,
     watermarks: Watermarks,
     /// The records up to here have been let go, though their file may still be there.

@@ -37,7 +37,7 @@ struct FileHeader {
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(super) struct RecordHeader {
-    /// Of the file's salt and the rest of this header.
+    /// The checksum of the file's salt and the rest of this header.
     checksum: U32,
     previous_checksum: U32,
     payload_checksum: U32,

@@ -119,7 +119,7 @@ impl Part {
         matches!(self, Self::Drain { .. })
     }
 
-    /// That of a [`Self::Window`].
+    /// The stride, if this is a [`Self::Window`].
     pub fn stride(self) -> Option<Stride> {
         if let Self::Window { stride } = self { Some(stride) } else { None }
     }

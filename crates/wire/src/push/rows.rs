@@ -22,7 +22,7 @@ use crate::worker::Refusal;
 /// A clone copies no rows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PushedRows {
-    /// Of all blocks.
+    /// The ids of all blocks.
     #[serde(with = "crate::zero_copy")]
     pub(crate) ids: Bytes,
     #[serde(with = "crate::zero_copy")]
@@ -64,7 +64,7 @@ pub enum Contents {
 /// One block of [`PushedRows`].
 #[derive(Clone, Copy, Debug)]
 pub struct PushedBlock<'a> {
-    /// That of all its rows.
+    /// The shape of all the block's rows.
     pub shape: Shape,
     /// What its floats are.
     pub contents: Contents,

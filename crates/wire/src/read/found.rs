@@ -160,7 +160,7 @@ impl<'a> Iterator for FoundIter<'a> {
 /// builder for all answers, since it reuses its buffers.
 #[derive(Debug, Default)]
 pub struct FoundRowsBuilder {
-    /// Those that are finished.
+    /// The blocks that are finished.
     blocks: Vec<u8>,
     shape: Shape,
     rows_left: usize,

@@ -30,10 +30,10 @@ pub(super) struct RequestSegment {
 /// The short names of a frame's ids, in the order of their columns.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ShortIds {
-    /// Those of reads and nominees. They enter the ring, before the others are looked up.
+    /// The ids of reads and nominees. They enter the ring, before the others are looked up.
     #[serde(with = "crate::zero_copy")]
     pub new: Bytes,
-    /// Those that the connection has carried lately, and in about this order.
+    /// The ids that the connection has carried lately, and in about this order.
     #[serde(with = "crate::zero_copy")]
     pub known: Bytes,
 }

@@ -123,7 +123,7 @@ impl ServerEnd {
 }
 
 impl<'a> Requests<'a> {
-    /// Those in a frame's `body`. The rows of large pushes are views of it.
+    /// The requests in a frame's `body`. The rows of large pushes are views of it.
     pub fn new(body: &'a Bytes) -> Result<Self, Malformed> {
         let (host, pushes, shard, new_ids, known_ids) = Default::default();
         Ok(Self {

@@ -19,7 +19,7 @@ use crate::lane::shard::Shard;
 pub(crate) struct ExpectedPushes {
     /// It pins them.
     pub rows: Vec<(Slot, Handle)>,
-    /// Those that some host will peek at, once the shard has said so.
+    /// The rows that some host will peek at, once the shard has said so.
     pub peeked: RowMarks,
     /// The cohorts that have all of their exact rows among them.
     cohorts: Vec<CohortId>,

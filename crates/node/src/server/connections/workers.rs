@@ -65,7 +65,7 @@ struct Connection<'a> {
     /// What the replies in `sender` count for in their queue.
     sending_bytes: usize,
     sending_since: Instant,
-    /// Of the last routes that the worker was sent.
+    /// The revision of the last routes that the worker was sent.
     told_revision: u64,
 }
 

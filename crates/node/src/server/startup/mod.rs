@@ -30,7 +30,7 @@ use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 
 /// Each thread may keep this fraction of the memory budget in freed buffers.
 const KEPT_BUFFERS_SHARE: u64 = 128;
-/// Of the channels to the control thread.
+/// The capacity of each channel to the control thread.
 const MAX_QUEUED: usize = 16;
 /// An archive is loaded once in so many scrub periods, which by default is once a week.
 const SCRUBS_PER_ARCHIVE_LOAD: u32 = 7;
