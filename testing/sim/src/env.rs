@@ -108,6 +108,8 @@ pub(crate) struct Env {
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
     pub next_attempt: u64,
+    /// The shards of which a server has dropped a whole but old copy for a new one, since the cluster was last whole.
+    pub superseded: BTreeSet<ShardId>,
     /// For each attempt at a synchronous job, the longest row leases under which its hosts have declared it.
     pub declared_leases: BTreeMap<u64, BTreeSet<u32>>,
     /// For each attempt at a synchronous job, and each step in which a drain began, the step in which it ended.
@@ -168,6 +170,7 @@ impl Env {
             oracle,
             transcript: Transcript::default(),
             next_attempt: 0,
+            superseded: BTreeSet::new(),
             declared_leases: BTreeMap::new(),
             drains: BTreeMap::new(),
             rules: Rules::default(),

@@ -129,7 +129,7 @@ fn attack_with(world: &mut World, extra: &[Attack]) {
             let moment = world.env.up_to(world.env.plan.latency * 8);
             world.run_for(moment);
         }
-        world.has_harmed_disk &= !world.is_fully_replicated() || world.has_hidden_damage();
+        world.forget_healed_harm();
         let victim = choose_victim(world);
         if world.env.chance(0.3) {
             world.inject(Fault::CopyDisk(victim));
@@ -182,7 +182,7 @@ pub(crate) fn attack_moves(world: &mut World) {
             let latencies = pick(&mut world.env.rng, &[0, 3, 10, 100]);
             let moment = world.env.up_to(world.env.plan.latency * latencies);
             world.run_for(moment);
-            world.has_harmed_disk &= !world.is_fully_replicated() || world.has_hidden_damage();
+            world.forget_healed_harm();
             let former = before.shards[shard as usize].members().map(|it| host_number(it.server));
             let involved = Vec::from_iter(world.holders(shard).into_iter().chain(former));
             let victim = pick(&mut world.env.rng, &involved);
@@ -357,7 +357,7 @@ fn damage_disk(world: &mut World, victim: usize) {
 /// Damages the disks of two holders of a shard, at once or a little apart. It first gives the cluster time to heal.
 fn damage_two_disks(world: &mut World, _: usize) {
     world.run_until(Duration::from_secs(5), World::has_three_copies);
-    world.has_harmed_disk &= !world.is_fully_replicated() || world.has_hidden_damage();
+    world.forget_healed_harm();
     let victims = two_holders(world);
     let longest = Duration::from_millis(pick(&mut world.env.rng, &[0, 100, 3000]));
     for victim in victims {

@@ -613,8 +613,9 @@ impl Hosted {
                     self.former = Some(FormerCopy::new(shard, tip, self.disk.fs_mut().clone(), &self.queue));
                     self.replica.note_former(Some(tip));
                 }
+                Output::Supersede(_) => _ = env.superseded.insert(shard),
                 // Nothing in a simulated cluster would read those files again.
-                Output::SetAside | Output::Supersede(_) | Output::SupersedeRemains => {}
+                Output::SetAside | Output::SupersedeRemains => {}
                 Output::CopyAside(revision) => self.replica.note_copy_aside(revision, true),
                 Output::GoBack => return false,
                 Output::Retire => {

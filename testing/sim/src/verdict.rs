@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embank_placement::{Change, Pair, ReplicaReport, ServerState};
-use embank_replica::Headroom;
+use embank_placement::{Change, Pair, ReplicaReport, RowsHeld, ServerState};
+use embank_replica::{Headroom, Replica};
 use embank_rows::ShardId;
 use embank_shard::Shard;
-use embank_wire::{RetentionCounts, ServerId, ThirdRole};
+use embank_wire::{RetentionCounts, ServerId, TableInfo, ThirdRole};
 
 use crate::coordinator::summary;
 use crate::counting;
@@ -23,6 +23,8 @@ use crate::world::World;
 
 /// Generous, since some plans copy rows at a kilobyte a second.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A recovery may instead take as long as so many copies of the largest shard: a server gets one after another.
+const COPIES_IN_A_RECOVERY: u32 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the map must stand still. Longer than a new server waits for its first shard.
 const QUIET_PERIOD: Duration = Duration::from_secs(3);
@@ -130,12 +132,19 @@ impl World {
         self.workers.iter_mut().for_each(|worker| worker.hang_trainers(false, &mut self.env));
         self.workers.iter_mut().for_each(|worker| worker.reconnect(&mut self.env, |_| true));
 
-        let deadline = self.now() + RECOVERY_TIMEOUT;
+        let (began, mut timeout) = (self.now(), RECOVERY_TIMEOUT);
         // Until then a server that runs may be unheard, which no operator would take for a loss.
         let healed = self.env.last_arrival();
         let (mut revision, mut changed) = (0, self.now());
         while !(self.is_at_rest() && self.now() >= changed + QUIET_PERIOD) {
-            assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
+            if self.now() >= began + timeout {
+                timeout = timeout.max(self.time_to_copy_a_shard() * COPIES_IN_A_RECOVERY);
+            }
+            assert!(
+                self.now() < began + timeout,
+                "stuck: the cluster does not come to rest\n{}",
+                self.describe()
+            );
             // A server may yet stop because it was asked to.
             for host in self.stopped_hosts() {
                 self.inject(Fault::Start(host));
@@ -147,6 +156,23 @@ impl World {
                 self.accept_losses();
             }
         }
+        self.env.count("recoveries that needed longer for their bytes", (timeout > RECOVERY_TIMEOUT).into());
+    }
+
+    /// How long the header and the rows of the largest shard take at the plan's rate.
+    fn time_to_copy_a_shard(&self) -> Duration {
+        let bytes = |shard: &Shard| -> u64 {
+            let of = |table: &TableInfo| {
+                let rows = shard.table_stats(table.id).map_or(0, |stats| stats.rows);
+                rows * (16 + 4 * table.spec.row_floats() as u64)
+            };
+            let header = shard.next_block(&mut shard.scan(), 0).expect("a scan begins with it");
+            header.len() as u64 + shard.catalog().tables.iter().map(of).sum::<u64>()
+        };
+        let hosted = self.servers.iter().flat_map(|it| &it.process).flat_map(|it| it.replicas.values());
+        let shards = hosted.filter_map(|it| it.replica.shard()).filter(|it| it.is_consistent());
+        let most = shards.map(bytes).max().unwrap_or(0);
+        Duration::from_secs(most / self.env.plan.replica.copy_bytes_per_s)
     }
 
     fn stopped_hosts(&self) -> Vec<Host> {
@@ -160,6 +186,8 @@ impl World {
 
     /// An operator is needed only if a disk lost data and its partner restarted before the repair. Even
     /// then the best remaining copy has all that was acknowledged, and the oracle goes on insisting on it.
+    ///
+    /// The one exception is a stated limit: an earlier failure had left a single whole copy, and that was on the harmed disk.
     fn accept_losses(&mut self) {
         if let Some(shard) = (0..self.map.settings.shards).find(|&shard| self.is_lost(shard)) {
             assert!(
@@ -167,6 +195,13 @@ impl World {
                 "shard {shard} is given up though no disk was harmed\n{}",
                 self.describe()
             );
+            let mut reports =
+                (0..self.servers.len()).filter_map(|it| self.replica(it, shard)).map(Replica::report);
+            let has_rows = reports.any(|it| it.rows != RowsHeld::Missing && it.tip.index.0 > 0);
+            if !has_rows && self.superseded_before_harm.contains(&ShardId(shard)) {
+                self.env.count("losses of a last whole copy", 1);
+                self.expect_loss();
+            }
             self.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(shard) }));
         }
     }

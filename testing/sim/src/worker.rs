@@ -247,7 +247,9 @@ impl Worker {
         if self.attempt.must_reopen && !self.is_closing {
             self.attempt.open_tables(now, &self.map.catalog, env);
         }
-        self.trainers[i].take_turn(now, &mut self.attempt, env);
+        let (earlier, later) = self.trainers.split_at_mut(i);
+        let first_thread = earlier.iter_mut().find(|it| later[0].is_reader && it.has_the_reader());
+        later[0].take_turn(now, first_thread, &mut self.attempt, env);
         if self.trainers[i].is_done() {
             self.trainers.remove(i).end(now, &mut self.attempt, env);
         }

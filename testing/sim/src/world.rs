@@ -1,6 +1,6 @@
 //! The cluster, and the loop that runs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub struct World {
     pub(crate) has_harmed_disk: bool,
     /// Every shard had three whole copies at that moment, so one more disk may.
     pub(crate) may_harm_second_disk: bool,
+    /// What [`Env::superseded`] held when a disk was harmed, in a cluster that tolerates one loss.
+    pub(crate) superseded_before_harm: BTreeSet<ShardId>,
 }
 
 impl World {
@@ -47,6 +49,7 @@ impl World {
             paused: BTreeMap::new(),
             has_harmed_disk: false,
             may_harm_second_disk: false,
+            superseded_before_harm: BTreeSet::new(),
             map,
             env,
         };
@@ -188,7 +191,16 @@ impl World {
         })
     }
 
-    /// The same, and every shard has a third holder.
+    /// Lets disks lose data again if the cluster has become whole.
+    pub(crate) fn forget_healed_harm(&mut self) {
+        if self.is_fully_replicated() {
+            self.has_harmed_disk &= self.has_hidden_damage();
+            self.env.superseded.clear();
+            self.superseded_before_harm.clear();
+        }
+    }
+
+    /// Whether the cluster is fully replicated, and every shard has a third holder.
     pub fn has_three_copies(&self) -> bool {
         self.is_fully_replicated() && self.map.shards.iter().all(Placement::has_third)
     }

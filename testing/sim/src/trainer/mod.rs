@@ -126,8 +126,21 @@ impl Trainer {
         }
     }
 
+    /// Whether a host's reader is a thread of this one.
+    pub fn has_the_reader(&self) -> bool {
+        self.rank == Rank(0) && !self.is_reader
+    }
+
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
-    pub fn take_turn(&mut self, now: Time, attempt: &mut WorkerLife, env: &mut Env) {
+    /// A reader is given its trainer's `first_thread`, whose hot rows it shares.
+    pub fn take_turn(
+        &mut self,
+        now: Time,
+        first_thread: Option<&mut Self>,
+        attempt: &mut WorkerLife,
+        env: &mut Env,
+    ) {
+        let shared = first_thread.and_then(|it| it.driver.as_mut());
         if self.driver.as_ref().is_some_and(Driver::is_summing) {
             return self.await_sum(attempt, env);
         }
@@ -169,7 +182,7 @@ impl Trainer {
         attempt.note_losses();
         self.wakes_at = env.after_scheduling();
         match result {
-            Ok(outcome) => self.complete(&call, outcome, attempt, env),
+            Ok(outcome) => self.complete(&call, outcome, shared, attempt, env),
             Err(error) => self.handle_error(error, attempt, env),
         }
     }
@@ -367,7 +380,14 @@ impl Trainer {
         (self.workload.gradients(step, spec, column, batch), spec.optimizer.lr() * scale)
     }
 
-    fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut WorkerLife, env: &mut Env) {
+    fn complete(
+        &mut self,
+        call: &Calling,
+        outcome: Outcome,
+        mut shared: Option<&mut Driver>,
+        attempt: &mut WorkerLife,
+        env: &mut Env,
+    ) {
         let action = self.actions.pop_front().expect("it was under way");
         let first_tried = self.waits_since.take().unwrap_or(env.now);
         let outcome = self.report(&action, call, outcome, attempt, env);
@@ -382,7 +402,8 @@ impl Trainer {
             (_, Outcome::Rows(fetched)) => {
                 for ((table, batch), fetched) in call.batches.iter().zip(&fetched) {
                     let mut rows = copy_out(table, batch, fetched);
-                    if let (Action::Lookup(_), Some(driver)) = (&action, &mut self.driver) {
+                    let driver = self.driver.as_mut().or(shared.as_deref_mut());
+                    if let (Action::Lookup(_), Some(driver)) = (&action, driver) {
                         driver.patch(table, batch, &mut rows);
                     }
                     self.trace(format_args!("gets {rows:?}"), attempt, env);
@@ -608,9 +629,10 @@ impl Trainer {
     }
 
     fn trace(&self, what: std::fmt::Arguments, attempt: &WorkerLife, env: &Env) {
+        let thread = if self.is_reader { "reader" } else { "trainer" };
         env.trace_at(
             Trace::Calls,
-            format_args!("worker {} trainer {} in step {} {what}", attempt.worker, self.rank, self.step),
+            format_args!("worker {} {thread} {} in step {} {what}", attempt.worker, self.rank, self.step),
         );
     }
 }

@@ -78,8 +78,6 @@ impl Plan {
         if has_visits {
             // With little slack, the few rows of so small a job are enough.
             (self.rows, self.most_ids, self.staleness.slack) = (2000, 4, Some(0.01));
-            // At the slowest rate, a copy of so many rows would take minutes.
-            self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(8192);
         }
         self.windows = self.windows.map(|usual| WindowPlan {
             has_visits,

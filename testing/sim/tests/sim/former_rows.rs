@@ -111,3 +111,25 @@ fn once_chosen_they_outlast_a_power_cut_and_a_full_disk() {
     });
     assert_eq!(counters["former rows taken back"], SEEDS);
 }
+
+#[test]
+fn the_checker_allows_for_the_loss_of_the_only_whole_copy_that_crashes_and_a_full_disk_have_left() {
+    let never_whole = |plan: &mut Plan| {
+        slow_copy(plan);
+        plan.checksums = 256;
+    };
+    let counters = stage(3, never_whole, |world, primary, stale| {
+        world.inject(Fault::Stop(stale, Stop::Kill));
+        wait(world, |world| !world.holders(0).contains(&stale));
+        world.run_for(seconds(5.0));
+        world.inject(Fault::Stop(world.holders(0)[1], Stop::Kill));
+        // Only for lack of room does the primary give up the log that the first backup needs.
+        world.inject(Fault::SetHeadroom(primary, FULL_DISK));
+        world.run_for(seconds(20.0));
+        world.inject(Fault::Start(Server(stale)));
+        world.run_for(seconds(1.0));
+        assert_eq!(world.replica(stale, 0).unwrap().report().rows, RowsHeld::Missing);
+        world.inject(Fault::Harm(primary, DiskFault::Wipe));
+    });
+    assert_eq!(counters["losses of a last whole copy"], SEEDS);
+}

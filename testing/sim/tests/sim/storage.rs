@@ -1,5 +1,6 @@
 //! Files that rot while their server runs, copies and replays, and rows that are removed.
 
+use embank_placement::Change;
 use embank_planted::Bug;
 use embank_sim::Host::{Etcd, Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
@@ -207,4 +208,18 @@ fn a_salvage_that_differs_from_a_restart_is_caught() {
 #[test]
 fn a_removed_row_that_returns_after_a_restart_is_caught() {
     assert_caught_within(0..100, Mode::Removals, Bug::RemovedRowReturns, &["resurrected"]);
+}
+
+#[test]
+fn a_drain_that_waits_for_a_slow_rebuild_is_given_the_time_that_their_bytes_need() {
+    let slow = |plan: &mut Plan| {
+        (plan.replica.copy_bytes_per_s, plan.checksums, plan.think) = (50, 256, seconds(0.5))
+    };
+    let counters = stage(4, slow, |world, _, backup| {
+        world.run_for(seconds(20.0));
+        world.inject(Fault::Harm(backup, DiskFault::Replace));
+        wait(world, |world| !world.holders(0).contains(&backup));
+        world.inject(Fault::Change(Change::Drain { server: world.id(world.holders(0)[1]), drained: true }));
+    });
+    assert!(counters["recoveries that needed longer for their bytes"] >= SEEDS / 2);
 }

@@ -81,6 +81,11 @@ fn the_seeds_in_which_a_flush_overtook_an_answer_of_hot_rows_pass() {
 }
 
 #[test]
+fn the_seed_in_which_only_a_hot_copy_tells_a_second_thread_of_a_removal_passes() {
+    assert_eq!(Mode::Windows.run(7_500_180).map(drop), Ok(()));
+}
+
+#[test]
 fn whatever_lets_timing_choose_a_windows_rows_is_caught() {
     for bug in [
         Bug::AnswerUsedOnArrival,
