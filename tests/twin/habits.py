@@ -126,6 +126,8 @@ def may_raise(habit: Habit) -> Habit:
 class Twins:
     def __init__(self, style: Style, client: embank.Client, prefix: str) -> None:
         model = Model()
+        self._first_model, self._tolerance = copy.deepcopy(model), TOLERANCE
+        self._done_to_both: list[tuple[Habit, int]] = []
         self.plain, self.converted = Job(copy.deepcopy(model), style, None), Job(model, style, client, prefix)
         self.do(train, 0)
 
@@ -142,9 +144,30 @@ class Twins:
             print(f"    {error}")
             self._recover(*before)
         else:
+            self._done_to_both.append((habit, seed))
             if (expected := self._run(habit, self.plain, seed)) is not None:
-                torch.testing.assert_close(found, expected, rtol=TOLERANCE, atol=TOLERANCE)
-        torch.testing.assert_close(self.converted.weights(), self.plain.weights(), rtol=0, atol=TOLERANCE)
+                torch.testing.assert_close(found, expected, rtol=self._tolerance, atol=self._tolerance)
+        ours, plain = self.converted.weights(), self.plain.weights()
+        if not torch.allclose(ours, plain, rtol=0, atol=self._tolerance):
+            self._tolerance = max(self._tolerance, min(self._drift_of_plain_pytorch(), 10 * TOLERANCE))
+        torch.testing.assert_close(ours, plain, rtol=0, atol=self._tolerance)
+
+    def _drift_of_plain_pytorch(self) -> float:
+        """How far plain PyTorch typically ends from itself, if its first weights change in their last bit.
+
+        That is far below `TOLERANCE`, unless a habit magnifies rounding, as a steep penalty can.
+        """
+        drifts = []
+        for draw in range(9):
+            model, generator = copy.deepcopy(self._first_model), torch.Generator().manual_seed(draw)
+            for it in model.parameters():
+                it.data.nextafter_(it.data + torch.randn(it.shape, generator=generator))
+            job = Job(model, self.plain.style, None)
+            for habit, seed in self._done_to_both:
+                self._run(habit, job, seed)
+            drifts.append((job.weights() - self.plain.weights()).abs().max())
+        print("    plain PyTorch drifts by", *(f"{it:.1e}" for it in sorted(drifts)))
+        return torch.stack(drifts).median().item()
 
     def _run(self, habit: Habit, job: Job, seed: int) -> Tensor | None:
         job.data.manual_seed(seed)
