@@ -101,6 +101,23 @@ def test_evaluation_and_an_all_reduce_that_fails_change_no_step(connect, name):
     assert_follows_the_rule(team, first_rows, entry)
 
 
+def test_a_trainers_second_thread_is_served_its_hot_copies(connect, name):
+    """Within a shard's window, only those change from one step to the next."""
+    team = Team(connect, name, [1, 2], PLAIN)
+    enter(team)
+    team.train(2 * STRIDE)
+    table = team.job.tables[1]
+    with ThreadPoolExecutor(1) as second_thread:
+        for step in range(team.trainers[0].step, team.trainers[0].step + STRIDE):
+            busy = batch(0, 3, step)[-12 * 64 :: 64]
+            before = second_thread.submit(table.lookup, busy).result()
+            team.train(1)
+            after = second_thread.submit(table.lookup, busy).result()
+            assert (after != before).any(axis=1).all()
+            np.testing.assert_array_equal(after, table.lookup(busy))
+    team.finish()
+
+
 def test_next_step_rises_only_in_a_step_that_is_accepted(connect, name, request):
     """A signal cuts entering short, so the next step has to take its empty steps first."""
 
