@@ -152,6 +152,18 @@ def test_a_token_that_ends_loses_its_open_connections(shared: Shared, end: str) 
         assert value(client) == 1
 
 
+def test_a_revocation_is_not_confirmed_while_silent_servers_may_still_take_the_token(shared: Shared) -> None:
+    token = shared.token(owns="exp")
+    for server in shared.servers:
+        server.pause()
+    unheard = shared.run_as(OPERATOR, "token revoke", token, "--timeout", 5)
+    assert unheard.returncode == 1 and not unheard.stdout, unheard
+    wait_until(lambda: is_refused(shared, token, "revoked"), "the coordinator has stored it all the same")
+    for server in shared.servers:
+        server.resume()
+    assert shared.run("token revoke", token, "--timeout", 60).startswith("revoked")
+
+
 def test_secrets_and_certificates_change_under_training(
     shared: Shared, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -46,7 +46,7 @@ impl Operator {
         self.control.call(Call::LimitBytes { namespace, bytes }).map(drop)
     }
 
-    /// Has all nodes refuse a signed token, and end its connections.
+    /// Has all nodes refuse a signed token, and end its connections. It fails while a shard may not have heard.
     pub fn revoke(&self, token: TokenId) -> Result<()> {
         self.control.call(Call::Revoke { token }).map(drop)
     }

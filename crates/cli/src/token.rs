@@ -42,6 +42,8 @@ enum Action {
     /// Print the id and the rights that the token on standard input claims
     Show,
     /// Have the cluster refuse a token. Its connections end within seconds
+    ///
+    /// It fails if a server that may still be serving has not heard of that. The revocation is stored all the same.
     Revoke {
         #[command(flatten)]
         cluster: ClusterArgs,

@@ -451,6 +451,13 @@ impl Coordinator {
         })
     }
 
+    /// A shard that may be serving, and whose primary has not said that it has this `revision` of the map.
+    pub fn shard_without_map(&self, revision: u64) -> Option<ShardId> {
+        let lacks_it = |pair: Pair| self.monitor.report(pair.primary).is_none_or(|it| it.revision < revision);
+        let mut shards = self.map.placements().map(|(shard, _)| shard);
+        shards.find(|&shard| self.monitor.pair_that_may_serve(&self.map, shard).is_some_and(lacks_it))
+    }
+
     /// The silent holders of all pairs that may be serving workers under a primary that neither reports nor is about to
     /// be replaced, unless one of the holders is among the `stopped`.
     pub fn unheard_pairs(&self, stopped: &[ServerId]) -> Vec<ServerId> {

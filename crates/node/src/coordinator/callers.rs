@@ -332,6 +332,15 @@ async fn change(
             }
             await_catalog(coordinator, "the table is dropped", &[]).await.map(|()| Answer::Done)
         }
+        // A pair that hears no coordinator goes on serving, and would take the token for as long as that lasts.
+        Call::Revoke { .. } => {
+            let Some(map) = coordinator.jobs.change(asked, planner(call, is_operator)).await? else {
+                return Ok(Answer::AskAgain);
+            };
+            let behind =
+                |placement: &embank_placement::Coordinator| placement.shard_without_map(map.revision);
+            await_shards(coordinator, "the token is revoked", behind).await.map(|()| Answer::Done)
+        }
         Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
             check_stopped(coordinator, shard, token, &without).await?;
