@@ -46,9 +46,11 @@ def read(paths: Sequence[Path], size: int) -> Iterator[Clicks]:
     return batches((it for path in paths for it in criteo.chunks(criteo.Piece(path), 0, sys.maxsize)), size)
 
 
-def check(paths: Sequence[Path]) -> None:
+def check(paths: Sequence[Path], with_ends: bool = True) -> None:
     for path in paths:
         criteo.check(path)
+        if with_ends:
+            criteo.check_end(path)
 
 
 def batches(chunks: Iterable[criteo.Chunk], size: int) -> Iterator[Clicks]:

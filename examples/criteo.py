@@ -6,11 +6,14 @@ and by position in text without a header. One table holds all fields, with no vo
     a string in field f, counted from 0, has the id    embank.hash_ids([string], seed=f)
     a gap has that of the empty string
     a number n, which only Parquet has, has the id     n ^ (f << 56)
+
+Text must end with a line break. Without one, its last id may be only the start of one.
 """
 
 import csv
 import io
 import re
+import shlex
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -48,6 +51,7 @@ class Piece(NamedTuple):
     path: Path
     start: int = 0
     end: int | None = None
+    needs_last_break: bool = True
 
 
 class Chunk(NamedTuple):
@@ -77,14 +81,21 @@ def pieces(path: Path) -> list[Piece]:
 
 def check(path: Path) -> None:
     """Reads the first sample, so that a wrong or empty file is found before hours of training."""
-    if not (first := next(chunks(Piece(path), 0, 1), None)):
+    if not (first := next(chunks(Piece(path, needs_last_break=False), 0, 1), None)):
         raise BadData(f"{path} is empty: it has no samples")
     decode(first)
 
 
+def check_end(path: Path) -> None:
+    """Likewise finds plain text that was cut short."""
+    with _naming(path):
+        if not (_is_parquet(path) or _is_gzip(path)):
+            count(Piece(path, max(path.stat().st_size - (1 << 16), 0)))
+
+
 def count(piece: Piece) -> int:
     """Its samples."""
-    if not piece.start and (first := next(chunks(Piece(piece.path), 0, 1), None)):
+    if not piece.start and (first := next(chunks(piece._replace(end=None), 0, 1), None)):
         decode(first)
     with _naming(piece.path):
         if _is_parquet(piece.path):
@@ -165,7 +176,7 @@ def _parquet(piece: Piece, first: int, end: int) -> Iterator[Chunk]:
 
 def _text(piece: Piece) -> tuple[tuple[Sequence[int], str, int], Iterator[tuple[int, bytes]]]:
     """The file's order of columns, delimiter and width, and the piece's samples with their lines' numbers."""
-    number, top = next(_lines(Piece(piece.path)), (0, b""))
+    number, top = next(_lines(Piece(piece.path, needs_last_break=False)), (0, b""))
     delimiter, lines = max("\t,;", key=top.decode().count), _lines(piece)
     cells = next(csv.reader([top.decode()], delimiter=delimiter))
     if top and len(cells) < COLUMNS:
@@ -191,7 +202,16 @@ def _lines(piece: Piece) -> Iterator[tuple[int, bytes]]:
                 return
             at += len(line)
             if line.strip(_BLANK):
+                if line[-1] not in b"\r\n" and piece.needs_last_break:
+                    raise _no_last_break(piece.path)
                 yield number, line
+
+
+def _no_last_break(path: Path) -> BadData:
+    return BadData(
+        f"{path} does not end with a line break, so it may have been cut short. If it is whole, add one: "
+        f"echo {'| gzip ' * _is_gzip(path)}>> {shlex.quote(str(path))}"
+    )
 
 
 def _is_header(cells: list[str]) -> bool:

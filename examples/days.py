@@ -6,6 +6,7 @@ day is how many samples each rank has had. Another number of ranks deals the res
 
 A day must appear whole. Write it under a name that begins with a dot or an underscore, and then rename it.
 Days go by their names. One that changes later is refused, since its new samples cannot be told apart.
+A day is read for its checksum when it is opened, and again only if its files' times change, as in a copy.
 """
 
 import json
@@ -18,9 +19,9 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
-from itertools import accumulate, chain, pairwise, repeat
+from itertools import accumulate, chain, islice, pairwise, repeat
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import clicks
 import criteo
@@ -28,9 +29,23 @@ from criteo import BadData
 
 POLL_SECONDS = 1
 END_BYTES = 16384
+BLOCK_BYTES = 16 << 20
 
 Stamp = Sequence[int]
-"""A day's size, and a checksum of its files' ends. Any copy of the day has the same."""
+"""A day's size and checksums of its files' ends, of their times and of all their bytes.
+
+Any copy of the day differs only in the times. Earlier saves have just the first two.
+"""
+
+
+class Day(NamedTuple):
+    """As a look at its folder finds it."""
+
+    name: str
+    path: Path
+    files: list[tuple[Path, int]]  # With their sizes.
+    stamp: Stamp  # Without its last number.
+    settled: float  # From this time on, any write changes its files' times.
 
 
 class Days:
@@ -76,14 +91,17 @@ class Days:
 
     def open_next(self, may_wait: Callable[[], bool] | None = None) -> bool:
         """Opens the unfinished day, or else the first that is new. Returns whether there was one."""
-        while not (found := self._on_all(lambda: None if self.rank else self._find_next())[0]):
+        while not (found := self._look()):
             if may_wait is None and self.place["done"] == "{}":
                 raise BadData(f"{self.paths[0]} is empty: it has no days")
             if may_wait is None or not may_wait():
                 return False
             time.sleep(POLL_SECONDS)
-        name, path, stamp, pieces = found
-        ranks = len(self.gather(None))
+        (day, pieces), ranks = found, len(self.gather(None))
+        name, path, known = day.name, day.path, self.place["stamp"] if day.name == self.place["day"] else []
+        stamp = known if known[:3] == day.stamp else self._read_stamp(day)
+        if known and not _is_same(stamp, known):
+            raise _has_changed(path)
         counted = self._on_all(lambda: [criteo.count(it) for it in pieces[self.rank :: ranks]])
         counts = [counted[at % ranks][at // ranks] for at in range(len(pieces))]
         if not sum(counts):
@@ -106,37 +124,50 @@ class Days:
             for at, batch in zip(range(taken, longest, self.size), chain(first, batches), strict=False):
                 self.place["deals"] = [*earlier, (ranks, at + self.size)]
                 yield batch
-            if not self.rank:
-                self._check_unchanged(path)
+            now = day if self.rank else _day(name, path)
+            if now.stamp != day.stamp and not _is_same([*now.stamp, _checksum(now)], stamp):
+                raise _has_changed(path)
             done = json.loads(self.place["done"]) | {name: (stamp, str(path))}
             self.place |= {"done": json.dumps(done), "day": None, "deals": []}
 
         self._batches = rest()
         return True
 
-    def _find_next(self) -> tuple[str, Path, Stamp, list[criteo.Piece]] | None:
+    def _look(self) -> tuple[Day, list[criteo.Piece]] | None:
+        """Checks the finished days, and finds the next."""
+        touched, found = self._on_all(lambda: None if self.rank else self._find_next())[0]
+        done = json.loads(self.place["done"]) if touched else {}
+        for day in touched:
+            if not _is_same(stamp := self._read_stamp(day), done[day.name][0]):
+                raise _is_another(day.path)
+            done[day.name] = stamp, str(day.path)
+            self.place["done"] = json.dumps(done)
+        if not found or found[0].name != self.place["day"]:
+            self.place["day"] = None
+        return found  # type: ignore[no-any-return]
+
+    def _find_next(self) -> tuple[list[Day], tuple[Day, list[criteo.Piece]] | None]:
+        """First come the finished days that have to be read again."""
         days, seen, done = dict[str, Path](), Counter[str](), json.loads(self.place["done"])
         for path in (it for given in self.paths for it in (_entries(given) if given.is_dir() else [given])):
             days[f"{path.name}#{seen[path.name]}" if seen[path.name] else path.name] = path
             seen[path.name] += 1
-        for finished in days.keys() & done.keys():
-            _check_finished(days[finished], *done[finished])
-        if (name := self.place["day"]) in days:
-            self._check_unchanged(days[name])
-        else:
+        touched = [day for it in days if it in done and (day := _if_touched(it, days[it], *done[it]))]
+        if (name := self.place["day"]) not in days:
             if name:
                 print(f"warning: the rest of {name} is not trained on, since it has gone", file=sys.stderr)
-                self.place["day"] = None
             if (name := next((it for it in days if it not in done), None)) is None:
-                return None
-        if not (files := _files(days[name])):
-            raise BadData(f"{days[name]} is empty: it has no files")
-        pieces = [it for file in files for it in criteo.pieces(file)]
-        return name, days[name].absolute(), _stamp(files), pieces
+                return touched, None
+        if not (day := _day(name, days[name])).files:
+            raise BadData(f"{day.path} is empty: it has no files")
+        pieces = [it for file, _ in day.files for it in criteo.pieces(file)]
+        if name == self.place["day"]:  # It can no longer be given a line break.
+            pieces = [it._replace(needs_last_break=False) for it in pieces]
+        return touched, (day, pieces)
 
-    def _check_unchanged(self, day: Path) -> None:
-        if _stamp(_files(day)) != self.place["stamp"]:
-            raise BadData(f"{day} has changed since training on it began. To train on all of it, rename it")
+    def _read_stamp(self, day: Day) -> Stamp:
+        ranks = len(self.gather(None))
+        return [*day.stamp, sum(self._on_all(lambda: _checksum(day, self.rank, ranks)))]
 
     def _on_all(self, work: Callable[[], Any]) -> list[Any]:
         """All ranks' results. If one finds bad data, all raise."""
@@ -150,15 +181,29 @@ class Days:
         return results
 
 
-def _check_finished(day: Path, stamp: Stamp, path: str) -> None:
-    """It may have been moved, or be a folder that is being deleted."""
+def _if_touched(name: str, path: Path, stamp: Stamp, earlier_path: str) -> Day | None:
+    """A finished day may have been moved, or be a folder that is being deleted."""
     with suppress(FileNotFoundError):
-        now = _stamp(_files(day))
-        if now != stamp and not (now[0] < stamp[0] and day.absolute() == Path(path) and day.is_dir()):
-            raise BadData(
-                f"{day} is not the day of that name that was trained on: its contents differ. "
-                "Move what is new to a day with a new name, or take this one away"
-            )
+        day = _day(name, path)
+        is_going = day.stamp[0] < stamp[0] and day.path == Path(earlier_path) and path.is_dir()
+        if not (is_going or day.stamp == stamp[:3]):
+            return day
+    return None
+
+
+def _is_same(now: Stamp, then: Stamp) -> bool:
+    return now[:2] == then[:2] and then[3:] in ([], now[3:])
+
+
+def _has_changed(day: Path) -> BadData:
+    return BadData(f"{day} has changed since training on it began. To train on all of it, rename it")
+
+
+def _is_another(day: Path) -> BadData:
+    return BadData(
+        f"{day} is not the day of that name that was trained on: its contents differ. "
+        "Move what is new to a day with a new name, or take this one away"
+    )
 
 
 def _entries(folder: Path) -> list[Path]:
@@ -171,15 +216,30 @@ def _files(day: Path) -> list[Path]:
     return [it for entry in _entries(day) for it in _files(entry)] if day.is_dir() else [day]
 
 
-def _stamp(files: Sequence[Path]) -> Stamp:
-    found = [(it, it.stat()) for it in files]
-    ends = [_checksum_of_ends(file, it.st_size, it.st_ctime_ns) for file, it in found]
-    return [sum(it.st_size for _, it in found), sum(ends)]
+def _day(name: str, path: Path) -> Day:
+    """A program can set the time of a file's last write back, but not that of its last change."""
+    found = {it: it.stat() for it in _files(path)}
+    ends = sum(_checksum_of_ends(file, it.st_size, it.st_ctime_ns) for file, it in found.items())
+    times = zlib.crc32(repr([(it.st_mtime_ns, it.st_ctime_ns) for it in found.values()]).encode())
+    # Some file systems count whole seconds, and the others the kernel's ticks.
+    settled = max((it.st_ctime + (0.02 if it.st_ctime % 1 else 2) for it in found.values()), default=0)
+    files = [(file, it.st_size) for file, it in found.items()]
+    return Day(name, path.absolute(), files, [sum(it for _, it in files), ends, times], settled)
+
+
+def _checksum(day: Day, rank: int = 0, ranks: int = 1) -> int:
+    """This rank's part of a sum that is the same for any number of ranks."""
+    time.sleep(min(max(day.settled - time.time(), 0), 2))
+    blocks, total = [(file, at) for file, size in day.files for at in range(0, size, BLOCK_BYTES)], 0
+    for number, (file, at) in islice(enumerate(blocks), rank, None, ranks):
+        with file.open("rb") as opened:
+            opened.seek(at)
+            total += zlib.crc32(opened.read(BLOCK_BYTES), number)
+    return total
 
 
 @cache
 def _checksum_of_ends(file: Path, size: int, _changed: int) -> int:
-    """Each restart checks all finished days, so it cannot read them whole. Gzip ends in its own checksum."""
     with file.open("rb") as opened:
         start = opened.read(END_BYTES)
         opened.seek(max(size - END_BYTES, 0))

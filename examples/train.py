@@ -355,7 +355,9 @@ def main() -> None:
         torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)))
     process_group.join("nccl" if options.device == "cuda" else "gloo")
     try:
-        clicks.check([it for it in options.data or [] if not it.is_dir()] + (options.heldout or []))
+        # A day's end is checked when it is opened, which a finished one never is.
+        clicks.check([it for it in options.data or [] if not it.is_dir()], with_ends=False)
+        clicks.check(options.heldout or [])
         report = train(options, device)
     except (clicks.BadData, embank.Error) as error:
         sys.exit(f"error: {error}")

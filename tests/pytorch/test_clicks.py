@@ -2,6 +2,7 @@
 
 import gzip
 import math
+import subprocess
 
 import clicks
 import movielens
@@ -165,7 +166,6 @@ def test_names_that_do_not_give_the_roles_are_refused(tmp_path, reshape):
     "saved",
     blank_lines="\n" + text().replace("\n", "\n\n") + "\t" * 39,
     windows="\ufeff" + text().replace("\n", "\r\n"),
-    no_last_newline=text()[:-1],
     trailing_delimiter=text().replace("\n", "\t\n"),
     float_counts=text(count="{}.0"),
     commas=text(",", header=NAMES),
@@ -176,6 +176,25 @@ def test_names_that_do_not_give_the_roles_are_refused(tmp_path, reshape):
 @pytest.mark.parametrize("name", ["day.txt", "DAY.GZ"])
 def test_text_is_read_as_people_save_it(tmp_path, saved, name):
     (tmp_path / name).write_bytes(gzip.compress(saved.encode()) if "GZ" in name else saved.encode())
+    assert_reads_the_cells(tmp_path / name, as_text=True)
+
+
+@pytest.mark.parametrize("name", ["a day.txt", "day.gz"])
+@pytest.mark.parametrize("lost", [1, 2, 8, 9])
+def test_text_that_was_cut_in_its_last_cell_is_named(tmp_path, name, lost):
+    cut = write(tmp_path / "whole", map(record, range(20))).read_bytes()[:-lost]
+    (tmp_path / name).write_bytes(gzip.compress(cut) if "gz" in name else cut)
+    with pytest.raises(clicks.BadData, match=f"{name} does not end with a line break"):
+        list(clicks.read([tmp_path / name], 5)) if "gz" in name else clicks.check([tmp_path / name])
+
+
+@pytest.mark.parametrize("name", ["a day.txt", "day.gz"])
+def test_whole_text_without_a_last_line_break_is_read_after_what_the_message_says(tmp_path, name):
+    saved = text()[:-1].encode()
+    (tmp_path / name).write_bytes(gzip.compress(saved) if "gz" in name else saved)
+    with pytest.raises(clicks.BadData, match="does not end with a line break") as error:
+        list(clicks.read([tmp_path / name], 5))
+    subprocess.run(str(error.value).partition("add one: ")[2], shell=True, check=True)
     assert_reads_the_cells(tmp_path / name, as_text=True)
 
 

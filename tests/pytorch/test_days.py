@@ -1,8 +1,12 @@
 """The example's loader of daily files."""
 
+import json
+import os
+import shutil
+import sys
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from copy import deepcopy
 from itertools import islice
 
@@ -11,14 +15,13 @@ import pytest
 from days import Days
 from test_clicks import record, write
 
-from known_issues import expect, known_issue
-
 
 @pytest.fixture
 def folder(tmp_path, monkeypatch):
     """Three days of 230 samples, whose first counts are their numbers."""
     monkeypatch.setattr(criteo, "PIECE_BYTES", 1000)
     monkeypatch.setattr(criteo, "CHUNK", 6)
+    monkeypatch.setattr("days.BLOCK_BYTES", 3000)
     (tmp_path / "day_10").mkdir()
     files = {"day_1.parquet": (0, 61), "day_2.tsv": (61, 150), "_day_3.tsv": (900, 901)}
     files |= {"day_10/a.gz": (150, 187), "day_10/b.parquet": (187, 230), "day_10/_SUCCESS": (0, 0)}
@@ -169,14 +172,15 @@ def test_some_files_of_a_day_may_be_empty_but_not_all(folder):
 
 
 def flip_label(file, place):
-    """Of the line at this share of the file, which keeps its size."""
-    lines = file.read_text().splitlines(keepends=True)
+    """Of the line at this share of the file, which keeps its size and the time of its last write."""
+    lines, times = file.read_text().splitlines(keepends=True), file.stat()
     at = round(place * (len(lines) - 1))
     lines[at] = str(1 - int(lines[at][0])) + lines[at][1:]
     file.write_text("".join(lines))
+    os.utime(file, ns=(times.st_atime_ns, times.st_mtime_ns))
 
 
-@pytest.mark.parametrize("place", [0, 1])
+@pytest.mark.parametrize("place", [0, 0.5, 1])
 @pytest.mark.parametrize(("steps", "complaint"), [(1, "has changed"), (None, "is not the day of that name")])
 def test_another_day_of_the_same_size_is_refused_but_a_copy_is_not(tmp_path, place, steps, complaint):
     write(day := tmp_path / "day.tsv", map(record, range(2000)))
@@ -189,12 +193,64 @@ def test_another_day_of_the_same_size_is_refused_but_a_copy_is_not(tmp_path, pla
         run(tmp_path, 1, 500, saved)
 
 
-@known_issue("The daily example can miss an edit in the middle of a day's file")
-def test_an_edit_in_the_middle_of_a_day_is_refused(tmp_path):
-    """Only a file's size and its ends are compared, or each restart would read all finished days again."""
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_an_edit_in_the_middle_of_a_day_is_refused(tmp_path, monkeypatch, ranks):
+    monkeypatch.setattr("days.BLOCK_BYTES", 50_000)
     write(day := tmp_path / "day.tsv", map(record, range(2000)))
-    _, saved = run(tmp_path, 1, 500)
+    _, saved = run(tmp_path, 2, 500)
     flip_label(day, 0.5)
-    with suppress(criteo.BadData):
-        run(tmp_path, 1, 500, saved)
-        expect(False, "the new day passes for the one that was trained on")
+    with pytest.raises(criteo.BadData, match="is not the day of that name"):
+        run(tmp_path, ranks, 500, saved)
+
+
+def test_so_is_one_while_the_day_is_read(tmp_path):
+    write(day := tmp_path / "day.tsv", map(record, range(2000)))
+    (days := Days([tmp_path], 500)).open_next()
+    day.touch()
+    assert len([*days]) == 4
+    (days := Days([tmp_path], 500)).open_next()
+    flip_label(day, 0.5)
+    with pytest.raises(criteo.BadData, match="has changed"):
+        list(days)
+
+
+def test_a_restart_reads_a_finished_day_only_once_after_it_was_copied(folder, monkeypatch, tmp_path_factory):
+    _, place = run(folder, 2, 8)
+    read, checksum = set(), sys.modules["days"]._checksum
+    monkeypatch.setattr("days._checksum", lambda day, *it: read.add(day.name) or checksum(day, *it))
+    assert run(folder, 3, 8, place) == ([], place) and not read
+    copy = shutil.copytree(folder, tmp_path_factory.mktemp("copy") / "days")
+    steps, place = run(copy, 3, 8, place)
+    assert not steps and len(read) == 3
+    read.clear()
+    assert run(copy, 1, 8, place) == ([], place) and not read
+
+
+def test_an_earlier_save_resumes_and_is_checked_whole_from_then_on(tmp_path):
+    """Its stamps have only a size and the ends, and its open day may lack a last line break."""
+
+    def stamp(file):
+        text = file.read_bytes()
+        return [len(text), zlib.crc32(text[:16384] + text[-16384:])]
+
+    first, second = (write(tmp_path / f"{it}.tsv", map(record, range(it, it + 2000))) for it in (0, 2000))
+    for file in first, second:
+        file.write_bytes(file.read_bytes()[:-1])
+    done = json.dumps({first.name: (stamp(first), str(first))})
+    earlier = {"done": done, "day": second.name, "stamp": stamp(second), "batch": 500, "deals": [(1, 500)]}
+    steps, place = run(tmp_path, 2, 100, earlier)
+    assert sorted(flat(steps)) == [*range(2500, 4000)]
+    flip_label(first, 0.5)
+    with pytest.raises(criteo.BadData, match="is not the day of that name"):
+        run(tmp_path, 1, 500, place)
+    flip_label(second, 0)
+    with pytest.raises(criteo.BadData, match="has changed"):
+        run(tmp_path, 1, 500, earlier)
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_a_day_that_was_cut_in_its_last_cell_is_refused_before_its_first_step(folder, ranks):
+    day = write(folder / "day_0.tsv", map(record, range(60)))
+    day.write_bytes(day.read_bytes()[:-4])
+    with pytest.raises(criteo.BadData, match=r"day_0\.tsv does not end with a line break"):
+        run(folder, ranks, 4, steps=1)
