@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Callable
-from functools import wraps
-from typing import Any
 
 import torch
 from torch._guards import CompileContext
@@ -29,18 +27,6 @@ def backward_pass() -> int | None:
 
 def after_backward(callback: Callable[[], object]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)  # type: ignore[arg-type]
-
-
-def unless_unused(hook: Callable[[Any], Any]) -> Callable[[Any], Any]:
-    """Tables share an autograd node, so a pass through one would call the others' hooks with ``None``."""
-    if getattr(hook, "__module__", None) == "torch.autograd.graph":
-        return hook  # `register_multi_grad_hook` waits for a call from every node that the pass reaches.
-
-    @wraps(hook)
-    def call(gradient: torch.Tensor | None) -> Any:
-        return None if gradient is None else hook(gradient)
-
-    return call
 
 
 def refuse_capture() -> None:

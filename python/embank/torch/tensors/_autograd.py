@@ -15,11 +15,12 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, unless_unused
+from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd
 from embank.torch.tensors._ddp import SIGNAL_SCALE
 from embank.torch.tensors._gradient import Joint, Rows, Sparse, largest_of, not_differentiable
 from embank.torch.tensors._kernels import Wanted, kernels_for, rows_by_part
 from embank.torch.tensors._trainer import note_gradient
+from embank.torch.tensors._unused import spare_hooks_of, unless_unused
 
 
 def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Sequence[Tensor]:
@@ -74,6 +75,10 @@ class _Lookup(torch.autograd.Function):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def backward(ctx: Any, *gradients: Tensor | None) -> tuple[Tensor | None, ...]:
         refuse_compiled_autograd()
+        if len(gradients) > 1 and (unused := [at for at, it in enumerate(gradients) if it is None]):
+            edges = ctx.next_functions
+            for accumulator in filter(None, (edges[at][0] for at in unused)):
+                spare_hooks_of(accumulator)
         if (node := ctx.node) is None:
             if all(it is None for it in gradients):
                 return (None,) * len(ctx.needs_input_grad)

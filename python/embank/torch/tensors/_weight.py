@@ -13,12 +13,13 @@ import torch
 from torch import Tensor, nn
 
 from embank.torch._errors import LEAVE_IT_OUT, RowsMismatch, WeightError, is_accepting
-from embank.torch._tracing import backward_pass, is_in_backward, unless_unused
+from embank.torch._tracing import backward_pass, is_in_backward
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Rows, as_rows, note_clearing, too_large
 from embank.torch.tensors._hollow import Hollow
 from embank.torch.tensors._moment_tensor import Named
 from embank.torch.tensors._trainer import note_gradient
+from embank.torch.tensors._unused import unless_unused
 from embank.torch.tensors._visit import moments_to_save
 
 _store_gradient = Tensor.grad.__set__  # type: ignore[union-attr]

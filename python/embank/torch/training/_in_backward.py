@@ -18,6 +18,7 @@ from embank.torch._errors import WeightError
 from embank.torch._tracing import after_backward
 from embank.torch.tensors._gradient import Stage, gradient_of
 from embank.torch.tensors._trainer import Trainer
+from embank.torch.tensors._unused import OnEveryPass
 from embank.torch.tensors._weight import Weight
 from embank.torch.training._dense import dense_parameters
 
@@ -86,7 +87,8 @@ class EarlyPush:
         for weight in frozen:
             weight.requires_grad_(False)
         hook = WeakMethod(self._on_accumulated)
-        self._hooks = [it.register_hook(lambda *_: (found := hook()) and found()) for it in self._nodes]
+        count = OnEveryPass(lambda *_: (found := hook()) and found())
+        self._hooks = [it.register_hook(count) for it in self._nodes]
 
     def stop(self) -> None:
         """A later optimizer has taken over."""

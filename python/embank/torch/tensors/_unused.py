@@ -1,0 +1,60 @@
+"""Keeps a backward pass from the hooks of the tables that it has no gradient for.
+
+Tables that are fetched together share an autograd node. So a pass through one reaches the outputs and the
+weights of all, and would call the others' hooks with ``None``. A node for each would cost every step time
+(see `journal/design/stacked-modules.md`).
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from functools import wraps
+from typing import Any
+
+from torch import Tensor
+
+
+class OnEveryPass:
+    """A node's hook that is called as it is."""
+
+    def __init__(self, hook: Callable[..., Any]) -> None:
+        self._hook = hook
+
+    def __call__(self, *args: Any) -> Any:
+        return self._hook(*args)
+
+
+def unless_unused(hook: Any) -> Callable[[Any], Any]:
+    """For the hook of an output or a weight."""
+    if getattr(hook, "__module__", None) == "torch.autograd.graph":
+        # That of `register_multi_grad_hook` waits for a call from every node that the pass reaches. Only the
+        # program's own function, which it then calls with all the gradients, may be left out.
+        for name, cell in zip(hook.__code__.co_freevars, hook.__closure__ or (), strict=True):
+            if name == "fn" and not isinstance(cell.cell_contents, OnEveryPass):
+                cell.cell_contents = _unless_all_none(cell.cell_contents)
+        return hook  # type: ignore[no-any-return]
+
+    @wraps(hook)
+    def call(gradient: Tensor | None) -> Any:
+        return None if gradient is None else hook(gradient)
+
+    return call
+
+
+def spare_hooks_of(node: Any) -> None:
+    """For a weight's ``AccumulateGrad``, which this pass is about to reach with nothing for it."""
+    for register in node.register_prehook, node.register_hook:
+        with register(OnEveryPass(lambda *_: None)) as handle:  # Only a handle leads to the node's hooks.
+            hooks = handle.hooks_dict_ref()
+        hooks.update(
+            {key: _unless_all_none(it) for key, it in hooks.items() if not isinstance(it, OnEveryPass)}
+        )
+
+
+def _unless_all_none(hook: Callable[..., Any]) -> OnEveryPass:
+    """Its last argument has the gradients."""
+
+    def call(*args: Sequence[Tensor | None]) -> Any:
+        return None if all(it is None for it in args[-1]) else hook(*args)
+
+    return OnEveryPass(call)
