@@ -1,6 +1,7 @@
 """Pins, the metrics of `embank serve`, and scans."""
 
 import re
+import threading
 from urllib.request import urlopen
 
 import numpy as np
@@ -12,7 +13,6 @@ import embank
 from embank.serving import Reader
 from harness import NO_CACHE, free_port, run_embank, wait_until
 from harness.faulty_s3 import FaultyS3
-from known_issues import expect, known_issue
 
 
 def newest(model, node):
@@ -65,26 +65,71 @@ def test_a_version_that_is_gone_or_not_whole_cannot_be_pinned(model):
         Reader(model.url, version=7)
 
 
-@known_issue("A prune that is under way can delete the version that you pin")
-def test_a_pin_is_refused_or_its_version_stays(monkeypatch):
-    """A prune looks for pins only before it begins to delete, and a pin cannot tell that one has looked."""
-
-    def pin_before_removal(method, key, query, body):
-        is_removal = method == "DELETE" or "delete" in query
-        if is_removal and f"version-{first}.json" in key + body.decode() and not pins:
-            pins.append(run_embank("pin", model.url, first, env=store.env))
-
+@pytest.fixture
+def on_s3(monkeypatch):
     with FaultyS3() as store, embank.local(cache=NO_CACHE) as client:
         for name, value in store.env.items():
             monkeypatch.setenv(name, value)
-        model, pins = Model(client, "s3://models/served"), []
-        first = model.publish()
-        store.answer = pin_before_removal
-        model.publish(keep=1, full=True)
+        yield store, Model(client, "s3://models/served")
         store.shutdown()
+
+
+def before_request(store, is_it, action):
+    """Runs `action` once, before the first such request has any effect. Its result goes into the list."""
+    results, once = [], threading.Lock()
+
+    def answer(method, key, query, body):
+        if is_it("DELETE" if "delete" in query else method, key + body.decode("latin-1")) and once.acquire(
+            False
+        ):
+            results.append(action())
+
+    store.answer = answer
+    return results
+
+
+@pytest.mark.parametrize(
+    ("method", "name", "holds"),
+    [("PUT", "pruning-", True), ("DELETE", "version-", False), ("DELETE", "pruning-", False)],
+)
+def test_a_pin_amid_a_prune_is_refused_or_its_version_stays(on_s3, method, name, holds):
+    store, model = on_s3
+    first = model.publish()
+    pins = before_request(
+        store,
+        lambda its_method, text: its_method == method and f"served/{name}" in text,
+        lambda: run_embank("pin", model.url, first, env=store.env),
+    )
+    latest = model.publish(keep=1, full=True)
     [pin] = pins
-    assert pin.returncode == 0 or "version" in pin.stderr, pin.stderr
-    expect(pin.returncode or f"served/version-{first}.json" in store.objects, "the pinned version has gone")
+    assert pin.returncode == 0 if holds else f"has begun to remove version {first}" in pin.stderr
+    reader = Reader(model.url)
+    assert reader.versions == [first if holds else latest]
+    model.check(reader)
+    assert not [it for it in store.objects if "pruning" in it]
+
+
+def test_a_pin_that_a_prune_overtakes_leaves_the_earlier_pin(on_s3):
+    store, model = on_s3
+    first, second = model.publish(), model.publish(full=True)
+    run_embank("pin", model.url, first, env=store.env)
+    before_request(
+        store, lambda method, text: method == "PUT" and "/pin-" in text, lambda: model.publish(keep=1)
+    )
+    assert f"has no version {second}" in run_embank("pin", model.url, second, env=store.env).stderr
+    reader = Reader(model.url)
+    assert reader.versions == [first]
+    model.check(reader)
+
+
+def test_the_notice_of_a_prune_that_was_killed_goes_with_its_versions(model):
+    first, second = model.publish(), model.publish()
+    (notice := model.url / f"pruning-{first}-{first}-00000000").touch()
+    model.publish(keep=3)
+    assert "has begun to remove" in run_embank("pin", model.url, first).stderr
+    assert run_embank("pin", model.url, second).returncode == 0
+    model.publish(keep=1)
+    assert not notice.exists() and Reader(model.url).versions == [second]
 
 
 def test_one_reader_can_be_pinned_and_its_metrics_say_so(model, tmp_path):

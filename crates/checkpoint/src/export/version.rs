@@ -4,6 +4,7 @@
 //! version-1800000060000.json                     the manifest, which is written last
 //! number-1800000000001.taken                     its id: only one version may follow 1800000000000
 //! pin-0-1800000000000                            if readers are to stay at an earlier version
+//! pruning-1799999940000-1799999940000-7c01e5aa   while these versions are being removed
 //! files/1800000060000-9be01c44-00003-5d1f.rows   shard 3's rows that changed, and the ids that it removed
 //! files/1800000060000-9be01c44-dense.safetensors
 //! ```
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Dtype;
 use super::index::{seal, unseal};
-use super::pin::pinned_among;
+use super::pin::{PruneNotice, spared_among};
 use crate::{FileInfo, INVITATION, Location, Result};
 
 /// The folder that holds all but the manifests.
@@ -210,13 +211,13 @@ impl Version {
     /// after them, needed.
     pub fn prune(location: &Location, keep: u64, failed: Range<u64>) -> Result<()> {
         let files = location.list("")?;
-        let (pin, listed) = (pinned_among(&files), Self::among(files));
+        let listed = Self::among(files.clone());
         let (earlier, kept) = listed.split_at(listed.len().saturating_sub(keep.max(1) as usize));
         // A later version has inherited its older files by way of this one.
         let oldest = kept.first().map(|&(number, _)| Self::read(location, number)).transpose()?;
-        let (pinned, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| Some(it.0) == pin);
-        let pinned = pinned.first().map(|it| Self::read(location, it.0)).transpose()?;
-        earlier.iter().try_for_each(|(_, manifest)| location.remove(&manifest.name))?;
+        let earlier = earlier.iter().map(|it| it.0).collect();
+        let pinned = remove_unless_pinned(location, files, earlier, !failed.is_empty())?;
+        let pinned = pinned.into_iter().map(|it| Self::read(location, it)).collect::<Result<Vec<_>>>()?;
         let needed =
             BTreeSet::from_iter(oldest.iter().chain(&pinned).flat_map(Self::files).map(|file| &file.name));
         let taken = taken_numbers(location)?;
@@ -232,6 +233,36 @@ impl Version {
         let mut outdated = taken.into_iter().filter(|&number| kept.last().is_some_and(|it| number < it.0));
         outdated.try_for_each(|number| location.remove(&taken_name(number)))
     }
+}
+
+/// Removes the manifests with these `numbers` among the location's `files`, and returns those that a pin has spared.
+///
+/// A store that `may_be_full` has to get room even if it takes no notice. It then takes no pin either.
+fn remove_unless_pinned(
+    location: &Location,
+    mut files: Vec<FileInfo>,
+    numbers: BTreeSet<u64>,
+    may_be_full: bool,
+) -> Result<BTreeSet<u64>> {
+    let mut unwanted = &numbers - &spared_among(&files);
+    let own = unwanted.first().zip(unwanted.last()).map(|(&first, &last)| PruneNotice::new(first, last));
+    if let Some(notice) = &own {
+        match location.publish(&notice.name, Default::default()) {
+            Err(error) if !may_be_full => return Err(error),
+            _ => files = location.list("")?,
+        }
+        unwanted = &unwanted - &spared_among(&files);
+    }
+    unwanted.iter().try_for_each(|&it| location.remove(&Version::name(it)))?;
+
+    // Another prune's notice goes only with all its versions, since that prune may have stalled and not died.
+    let left = &Version::among(files.clone()).into_iter().map(|it| it.0).collect::<BTreeSet<_>>() - &unwanted;
+    for PruneNotice { name, numbers } in PruneNotice::among(&files) {
+        if own.as_ref().is_some_and(|it| it.name == name) || !left.iter().any(|it| numbers.contains(it)) {
+            location.remove(&name)?;
+        }
+    }
+    Ok(&numbers - &unwanted)
 }
 
 /// The number of the version or attempt that wrote this file in [`FILES`], unless the file is a stranger's.

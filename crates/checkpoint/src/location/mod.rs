@@ -48,6 +48,7 @@ enum Url {
 }
 
 /// One file that a location holds.
+#[derive(Clone)]
 pub struct FileInfo {
     /// From the top of the location.
     pub name: String,
