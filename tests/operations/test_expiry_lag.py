@@ -52,6 +52,27 @@ def test_a_paused_host_is_named_until_it_goes_on(tmp_path: Path) -> None:
         assert seconds("embank_expiry_lag_seconds") == 0
 
 
+def test_the_metrics_name_no_job_of_a_namespace_but_the_log_gives_its_code(tmp_path: Path) -> None:
+    metrics = f"127.0.0.1:{free_port()}"
+    script = PAUSING_HOST.replace("sys.argv[1]", "sys.argv[1], namespace='merger'")
+    until_told = f"import os, time\nwhile not os.path.exists({str(tmp_path / 'go')!r}): time.sleep(0.01)\n"
+    script = script.replace("signal.raise_signal", until_told + "signal.raise_signal")
+
+    def page_with(series: str) -> str | None:
+        return page if series in (page := http_get(f"http://{metrics}/metrics")[1]) else None
+
+    with (
+        Cluster(tmp_path, 2, 2, coordinator_flags=["--metrics-listen", metrics]) as cluster,
+        running(sys.executable, "-c", script, cluster.address),
+    ):
+        of_steps = wait_until(lambda: page_with("embank_job_steps_total{"), "the job has reported")
+        (tmp_path / "go").touch()
+        of_lag = wait_until(lambda: page_with("embank_expiry_host_lag_seconds{"), "expiry lags")
+        assert not re.search(r'merger|slow\\"', of_steps + of_lag)
+        [code] = re.findall(r'embank_job_steps_total{name="(\w+)"', of_steps)
+        assert re.search(f"merger/the .*slow.*{code}", cluster.coordinators[0].log.read_text())
+
+
 def test_a_host_that_is_still_silent_is_named_after_a_failover(tmp_path: Path) -> None:
     script = PAUSING_HOST.replace("ttl=32", "ttl=600")
     with Cluster(tmp_path, 3, 1) as cluster, running(sys.executable, "-c", script, cluster.address):

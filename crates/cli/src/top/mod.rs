@@ -35,7 +35,7 @@ const MAX_NAME_CHARS: usize = 36;
 ///
 /// The same figures are in the coordinators' metrics embank_job_*, embank_table_* and
 /// embank_server_held_up_seconds_total, and in the servers' embank_round_*. Metrics name tables by the ids in
-/// `embank status --json`.
+/// `embank status --json`. On a cluster with namespaces they name jobs by codes, which the coordinators log.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

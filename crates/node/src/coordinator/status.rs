@@ -11,6 +11,7 @@ use embank_wire::ServerId;
 use embank_wire::status::{ExpiryLag, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 use prometheus_client::metrics::MetricType::{Counter, Gauge};
 
+use super::workers::public_name;
 use super::{Coordinator, map_store};
 use crate::metrics::{MetricsPage, Observable};
 use embank_wire::size;
@@ -357,7 +358,7 @@ impl Observable for Coordinator {
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
         let help = "Updates that hosts still held when their writers were closed.";
         page.gauge("embank_updates_abandoned", help, status.updates_abandoned)?;
-        describe_expiry(&status, page)?;
+        describe_expiry(&status, &self.map(), page)?;
         let held_up = status.servers.iter().map(|it| (it.id, it.held_up_us as f64 / 1e6));
         let help = "How long logs have waited for a server beyond their usual waits.";
         page.family(Counter, ("embank_server_held_up_seconds", help), "server", held_up)?;
@@ -382,10 +383,10 @@ impl Observable for Coordinator {
 }
 
 /// Tables are not named, since anyone may read the metrics.
-fn describe_expiry(status: &Status, page: &mut MetricsPage) -> fmt::Result {
-    let mut by_host = BTreeMap::<&str, f64>::new();
+fn describe_expiry(status: &Status, map: &ClusterMap, page: &mut MetricsPage) -> fmt::Result {
+    let mut by_host = BTreeMap::<String, f64>::new();
     for lag in status.shards.iter().filter_map(|shard| shard.expiry_lag.as_ref()) {
-        let longest = by_host.entry(&lag.host).or_default();
+        let longest = by_host.entry(public_name(&lag.host, map)).or_default();
         *longest = longest.max(lag.lag_ms as f64 / 1e3);
     }
     let longest = by_host.values().copied().fold(0.0, f64::max);

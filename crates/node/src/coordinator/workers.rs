@@ -13,6 +13,7 @@ use embank_wire::activity::{Activity, Holdings, HostSteps, StepTimes, TableTraff
 use embank_wire::control::Departure;
 use parking_lot::Mutex;
 use prometheus_client::metrics::MetricType::Counter;
+use ring::digest::{SHA256, digest};
 
 use crate::metrics::MetricsPage;
 
@@ -66,7 +67,7 @@ impl Workers {
 
     pub fn describe(&self, map: &ClusterMap, page: &mut MetricsPage) -> fmt::Result {
         let WorkerReport { done, held, hosts, tables, .. } = self.sum(map);
-        describe_hosts(&hosts, page)?;
+        describe_hosts(&hosts, map, page)?;
         describe_tables(&tables, page)?;
         page.gauge("embank_workers", "Workers that report to this coordinator.", held.workers)?;
         page.gauge("embank_worker_caches", "Their caches: one for each host that shares.", held.caches)?;
@@ -84,10 +85,22 @@ impl Workers {
     }
 }
 
+/// What the metrics, which anyone may read, call a job or one of its hosts.
+///
+/// Once a cluster has had namespaces, that is a code. It is the same on all coordinators, and cannot confirm a guess.
+pub(super) fn public_name(name: &str, map: &ClusterMap) -> String {
+    if map.alias_key == 0 || name.is_empty() {
+        return name.into();
+    }
+    // No namespace has a space, so this is never the key of one's aliases.
+    let hash = digest(&SHA256, &[&map.alias_key.to_le_bytes()[..], b" ", name.as_bytes()].concat());
+    hash.as_ref()[..6].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 /// Prometheus keeps the label `job` for itself.
-fn describe_hosts(hosts: &[HostSteps], page: &mut MetricsPage) -> fmt::Result {
+fn describe_hosts(hosts: &[HostSteps], map: &ClusterMap, page: &mut MetricsPage) -> fmt::Result {
     let mut family = |name, help, value: fn(&StepTimes) -> f64| {
-        let labels = |it: &HostSteps| [("name", it.job.clone()), ("host", it.host.to_string())];
+        let labels = |it: &HostSteps| [("name", public_name(&it.job, map)), ("host", it.host.to_string())];
         page.labelled(Counter, (name, help), hosts.iter().map(|it| (labels(it), value(&it.times))))
     };
     family("embank_job_steps", "Steps of each host of each job.", |it| it.steps as f64)?;
@@ -119,6 +132,9 @@ impl Reporting<'_> {
         let (its_held, its_host) = sums.connected.entry(self.peer).or_default();
         *its_held = held;
         if let Some(HostSteps { job, host, times, stride, why_out }) = hosts.first() {
+            if its_host.is_none() && *host == 0 && map.alias_key != 0 {
+                tracing::info!(?job, code = public_name(job, map), "the metrics show a job by its code");
+            }
             // A new term may give it another place.
             let earlier = its_host.take().filter(|it| it.host == *host);
             let mut sum = earlier.unwrap_or_else(|| HostSteps::new(job, *host, StepTimes::default()));
