@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from functools import partial
 from unittest.mock import patch
 
 import numpy as np
@@ -227,6 +228,7 @@ def test_an_optimizer_from_before_the_process_group_refuses_to_step(table, tmp_p
 
 LIGHTNING = """
 import sys
+from functools import partial
 import lightning, torch
 import embank, embank.torch
 
@@ -296,3 +298,41 @@ def test_step_all_rows_decays_a_table_that_takes_several_pushes_once_in_a_step(t
     with embank.local(shards=2) as client:
         found = on_ranks(2, step_all_rows_of, client.table("unused", 1), tmp_path)
     assert found == [[[0.9801], [3]]] * 2, "the import gave each row its first version"
+
+
+def step_all_rows_beside_a_failing_step(folder, table, rank):
+    """Ranks 0 and 1 share a host."""
+    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
+    with embank.connect(table.client.address, cache=cache) as client:
+        model = nn.ModuleList(nn.Embedding.from_pretrained(torch.ones(50, 4), freeze=False) for _ in range(2))
+        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        optimizer = Optimizer(model)
+
+        def step(used):
+            optimizer.zero_grad()
+            model[used](torch.tensor([rank])).sum().backward()
+            optimizer.step()
+
+        def size_of_store():
+            dist.barrier()
+            size = (folder / "store").stat().st_size
+            dist.barrier()
+            return size
+
+        step(0)
+        before, late = size_of_store(), embank.Unavailable("the previous step is not complete")
+        if rank == 0:
+            with patch("embank._packed.push", side_effect=late), pytest.raises(embank.Unavailable):
+                step(0)
+        for _ in range(20):
+            step(1)
+        grown = size_of_store() - before
+        optimizer.drain()
+        return grown, [round(float(it.table.read([9])[0].mean()), 4) for it in model]
+
+
+def test_step_all_rows_counts_only_what_was_handed_over_and_leaves_nothing_in_the_store(tmp_path):
+    with embank.local(shards=2) as client:
+        ranks = partial(step_all_rows_beside_a_failing_step, tmp_path)
+        found = on_ranks(3, ranks, client.table("unused", 1), tmp_path)
+    assert found == [(0, [0.99, round(0.99**20, 4)])] * 3

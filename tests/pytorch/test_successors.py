@@ -110,6 +110,14 @@ SUCCESSORS = {
     "has a lower term": "old resume term:70 train dense:1, new resume term:30 train",
     "has the same seat": "old resume host:0 train dense:1, new resume host:0 train",
     "follows an idle term": "old resume term:70, new resume term:30 train",
+    "has a lower term than a host that had resumed in its own": (
+        "old resume term:70 train dense:1 resume train, new resume term:30 train"
+    ),
+    "has a term between the old host's": "old resume term:70 train term:20 dense:1, new resume term:30 train",
+    "has both of the old job's seats": (
+        "old resume host:0 train, peer resume host:1 train, old dense:1, "
+        "new resume host:0 train, mate resume host:1 train"
+    ),
     "has left the old host's term": "old resume term:1:0:2, new resume term:1:1:2 term:2 train",
 }
 SLOW_STARTERS = {
@@ -128,6 +136,49 @@ def test_a_woken_jobs_lower_step_stays_behind_a_successor_that(play, start, tmp_
     play(f"{SUCCESSORS[story]}, new dense:100, old dense:2")
     assert steps(tmp_path) == [2, 100] and "is not the latest" in caplog.text
     assert start().resume()["step"] == 100
+
+
+PASTS = {
+    "saved": "old save:1 train",
+    "resumed and saved": "old resume save:1 train",
+    "resumed": "first save:0, old resume train",
+    "found no save": "old resume train",
+    "has not trained": "first save:0, old resume",
+}
+
+
+@pytest.mark.parametrize("save", ["save", "dense"])
+@pytest.mark.parametrize("past", PASTS)
+def test_the_successor_saves_on_and_the_woken_job_may_follow_it(play, start, tmp_path, past, save):
+    old = play(f"{PASTS[past]}, new resume train {save}:100")["old"]
+    with pytest.raises(embank.Conflict, match="step 100") if past == "saved" else nullcontext():
+        play(f"old {save}:2")
+    assert steps(tmp_path)[-1] == 100
+    play("new save:101")
+    assert old.resume()["step"] == 101
+    old.save(102)
+    assert steps(tmp_path) == [102] and start().resume("roll back")["step"] == 102
+
+
+def test_a_restarts_first_save_stands_for_the_one_that_it_resumed(play, start, tmp_path):
+    play("old resume term:1 train dense:1, stalled resume, new resume term:2 train dense:100")
+    play("one resume dense:100, two resume dense:100, old dense:2, stalled dense:2")
+    assert steps(tmp_path) == [2, 2, 100] and start().resume()["step"] == 100
+
+
+def test_a_restart_that_stalls_before_its_first_save_does_not_take_the_folder_by_it(play, start, tmp_path):
+    play("old resume, new resume save:0, old save:0, new train, old train save:2, new save:100")
+    assert steps(tmp_path)[-1] == start().resume("roll back")["step"] == 100
+
+
+def test_a_job_whose_tables_are_frozen_has_successors_too(start, tmp_path):
+    old, new, head = start(), start(), torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 0.1)
+    for step, job in (1, old), (100, new):
+        job.resume()
+        head.step()
+        job.save(step)
+    old.save(2)
+    assert steps(tmp_path)[-1] == start().resume("roll back")["step"] == 100
 
 
 @pytest.mark.parametrize("story", SLOW_STARTERS)
@@ -223,6 +274,19 @@ def test_a_successor_that_has_rolled_back_outranks_any_step(play, start, client,
 SOUND = {
     "a restart": "a resume join train dense:1 leave, b resume dense:1 join:k train dense:9",
     "a restart counts its terms anew": "a resume term:3 train dense:1 train, b resume term:1 train dense:9",
+    "a newcomer has a term that an earlier run had": (
+        "first resume term:3 train dense:1 leave, a resume term:1 train dense:2, b resume, "
+        "a term:2 train dense:3, b term:3 train dense:9"
+    ),
+    "so has a host that missed a term": (
+        "first resume term:3 train dense:1 leave, a resume term:1 train, b resume term:2 train dense:2, "
+        "a term:3 dense:9"
+    ),
+    "a standby follows a job that saved on": "a resume save:1, b resume, a train save:2, b train save:9",
+    "hosts save between their jobs": (
+        "a resume save:0, b resume save:0, a host:0 train, b host:1 train, a leave, b leave, a save:1, "
+        "b save:1, a host:0:k train, b host:1:k train, a leave, b leave, a save:9, b save:9"
+    ),
     "a longer run in a used folder": "a resume join train dense:1 leave, b join:k train dense:9",
     "the same after a restart": "a train dense:1, b resume train dense:5, c train dense:9",
     "workers that never resume": "a join train dense:1, b join:k train dense:2, a dense:9",
@@ -391,6 +455,27 @@ def test_a_job_that_is_paused_inside_its_save_spares_its_successors(
         assert start().resume("roll back", it) == it.values
 
 
+@pytest.mark.parametrize("paused_before", ["begin", "finish", "prune"])
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("tables", [True, False])
+def test_nor_does_a_woken_job_take_the_folder_by_saving_amid_its_successors_save(
+    play, start, tmp_path, monkeypatch, paused_before, is_killed, tables
+):
+    def wake():
+        if is_killed:
+            before(monkeypatch, SaveFolder, "prune", sys.exit)
+        with pytest.raises(SystemExit) if is_killed else nullcontext():
+            play("old dense:2")
+
+    monkeypatch.setattr(_save_lock, "locked", lambda *_: nullcontext(False))
+    new = play("old resume save:1, new resume train")["new"]
+    before(monkeypatch, SaveFolder, paused_before, wake)
+    new.save(100, tables=tables)
+    assert steps(tmp_path)[-1] == start().resume()["step"] == 100
+    play("old dense:3, new save:101")
+    assert steps(tmp_path)[-1] == start().resume("roll back")["step"] == 101
+
+
 @pytest.mark.parametrize("paused_before", ["begin", "finish"])
 def test_one_that_is_overwritten_meanwhile_leaves_no_save(play, start, tmp_path, monkeypatch, paused_before):
     old = play("old resume dense:1")["old"]
@@ -413,11 +498,16 @@ def test_a_resume_whose_save_is_replaced_under_it_takes_the_next(play, start, mo
 
 
 @pytest.mark.parametrize("tables", [True, False])
-def test_a_save_that_never_finished_takes_nobodys_place(play, start, tmp_path, monkeypatch, tables):
-    live = play("live resume save:1")["live"]
+@pytest.mark.parametrize(
+    "story", ["live resume save:1", "live resume, dead resume", "live save:1, dead resume"]
+)
+def test_a_save_that_never_finished_takes_nobodys_place(play, start, tmp_path, monkeypatch, story, tables):
+    programs = play(story)
+    live, dead = programs["live"], programs["dead"]
     before(monkeypatch, SaveFolder, "finish", sys.exit)
     with pytest.raises(SystemExit):
-        start().save(200, tables=tables, overwrite=True)
+        dead.save(200, tables=tables, overwrite="dead" not in story)
+    play("live train") if "dead" in story else None
     live.save(3, tables=tables)
     assert start().resume()["step"] == 3
 
