@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,7 +20,9 @@ import embank
 import embank.serving
 import embank.torch
 from embank._save_files import encode_manifest
+from embank.torch.saves import _warm_start
 from harness import run_embank
+from harness.faulty_s3 import FaultyS3
 from harness.teams import OPERATOR, Shared, replace_file
 
 
@@ -142,6 +145,67 @@ def test_what_does_not_fit_is_named_and_nothing_changes(client, tmp_path, prod):
     assert torch.equal(fork.ads(ids), prod[0].ads(ids)) and fork.top.bias == prod[0].top.bias
     with pytest.raises(embank.CheckpointNotFound):
         embank.torch.warm_start(tmp_path / "none", fork)
+
+
+def test_a_fork_has_another_num_embeddings_only_if_told(client, tmp_path, prod):
+    (model := Model()).ads = nn.Embedding(70, 4, device="meta")
+    before = rows(fork := converted(client, model))
+    with pytest.raises(embank.torch.RowsMismatch, match=r"'ads' has num_embeddings=70, saved as 50.*resized"):
+        embank.torch.warm_start(tmp_path, fork)
+    assert torch.equal(rows(fork), before)
+    embank.torch.warm_start(tmp_path, fork, resized=["ads"])
+    assert torch.equal(rows(fork), rows(prod[0]))
+
+
+def test_a_fork_takes_the_next_save_if_its_own_has_just_gone(client, tmp_path, prod, monkeypatch):
+    def find_late(rows):
+        if saves_left and saves_left.pop():
+            train(*prod, [len(saves_left)])
+            prod[0].top.reset_parameters()
+            embank.torch.save(tmp_path, {"model": prod[0]})
+        return find(rows)
+
+    fork, find, saves_left = converted(client), _warm_start.find_checkpoint, [True] * 3
+    monkeypatch.setattr(_warm_start, "find_checkpoint", find_late)
+    embank.torch.warm_start(tmp_path, fork)
+    assert not saves_left and torch.equal(rows(fork), rows(prod[0])) and fork.top.bias == prod[0].top.bias
+
+    saves_left += [True]
+    with pytest.raises((embank.FileMissing, embank.CheckpointNotFound)):
+        embank.torch.warm_start(embank.saves(tmp_path)[-1], fork)
+
+
+@pytest.mark.parametrize("may_write", [True, False])
+def test_a_fork_starts_though_its_source_saves_amid_the_copy(monkeypatch, may_write):
+    def model_of(client, value):
+        model = nn.Sequential(nn.Embedding(9, 4), nn.Linear(4, 1))
+        for weight in model.parameters():
+            nn.init.constant_(weight, value)
+        return converted(client, model, if_exists="replace")
+
+    def save_as(value):
+        """Of a new table, so that it needs no file of the save before."""
+        embank.torch.save(url, {"model": model_of(production, value)})
+
+    def answer(method, key, query, body):
+        if method == "PUT" and "/restoring-" in key and "-00000002." in key and not may_write:
+            return 403, b"<Error><Code>AccessDenied</Code></Error>", {}
+        if method == "GET" and key.endswith(".rows") and once.acquire(blocking=False):
+            save_as(2.0)
+
+    url, once = "s3://models/prod", threading.Lock()
+    with FaultyS3() as store:
+        for name, value in store.env.items():
+            monkeypatch.setenv(name, value)
+        with embank.local() as production, embank.local() as lab:
+            fork = model_of(lab, 0.0)
+            save_as(1.0)
+            store.answer = answer
+            embank.torch.warm_start(url, fork)
+            found = {*fork[0](torch.arange(9)).flatten().tolist(), fork[1].bias.item()}
+        store.shutdown()
+    assert once.locked() and found == {1.0 if may_write else 2.0}
+    assert not [it for it in store.objects if "restoring-" in it]
 
 
 def show_in_top(table, rank):

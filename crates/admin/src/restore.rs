@@ -193,7 +193,7 @@ impl Transfers {
         let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
         let ids = Vec::from_iter(sources.iter().map(|it| it.id));
         let counts = match options.warm_start {
-            Some(_) => restore.run(&before)?,
+            Some(_) => location.with_readers_hold(ids[0], || restore.run(&before))?,
             None => location.with_hold(&ids, key, || restore.run(&before))?,
         };
         whole.tables.iter_mut().zip(counts).for_each(|(table, rows)| table.rows = rows);

@@ -267,6 +267,13 @@ pub(crate) fn checkpoint_tables<'py>(
     Ok((json!(found.summary()).to_string(), tables.collect::<PyResult<_>>()?))
 }
 
+/// The `num_embeddings` of those of a checkpoint's tables that TorchRec has trained.
+#[pyfunction]
+pub(crate) fn checkpoint_heights(py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<Vec<(String, u64)>> {
+    let found = with_warnings(py, || Checkpoint::load(&open(url)?, Some(checkpoint)))?;
+    Ok(found.tables.into_iter().filter_map(|it| Some((it.name, it.num_embeddings?))).collect())
+}
+
 #[pyfunction]
 pub(crate) fn verify_checkpoint(
     py: Python<'_>,

@@ -58,7 +58,8 @@ mod _native {
         bags::{pool, sum_rows},
         batch::{Batch, start_numpy},
         checkpoints::{
-            Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_checkpoint,
+            Advances, Transfers, checkpoint_heights, checkpoint_tables, list_checkpoints, prune_checkpoints,
+            verify_checkpoint,
         },
         client::{Client, Listing},
         config::{check_lr, default_table, defaults, round_as_stored},

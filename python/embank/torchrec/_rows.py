@@ -213,7 +213,12 @@ class Rows(nn.Module):
         return saved
 
     def warm_start(
-        self, folder: str | os.PathLike[str], *, skip: Collection[str] = (), optimizer_state: bool = False
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        skip: Collection[str] = (),
+        resized: Collection[str] = (),
+        optimizer_state: bool = False,
     ) -> None:
         """Takes the rows that another model's :meth:`save` wrote, as :func:`embank.torch.warm_start` does.
 
@@ -221,8 +226,8 @@ class Rows(nn.Module):
         """
         self._steps.abandon()
         with self._steps.ranks.in_step():
-            start = WarmStart(_inside(folder), self, "rows", skip, self._steps.ranks)
-            start.copy_rows(optimizer_state, self._maker.init)
+            start = WarmStart(self, "rows", skip, resized, self._steps.ranks)
+            start.copy_rows(_inside(folder), optimizer_state, self._maker.init)
         self._restored = self._entries.importable = None
         tables = [it for it in self.tables if it.name in start.sources]
         for table in tables:

@@ -1,7 +1,8 @@
 """A model starts from another's rows, with settings of its own for each table."""
 
+import pytest
 import torch
-from pair import Job, assert_close, new_rows, on_ranks
+from pair import TABLES, Job, assert_close, new_rows, on_ranks
 
 import embank
 
@@ -23,3 +24,18 @@ def fork(client, folder):
 
 def test_a_forks_first_loss_is_the_originals(cluster, tmp_path):
     on_ranks(2, fork, cluster, tmp_path)
+
+
+def fork_with_more_rows(client, folder):
+    (prod := Job(new_rows(client))).train(1)
+    prod.rows.save(folder / "prod")
+    job = Job(new_rows(client), tables=TABLES | {"ads": (250, *TABLES["ads"][1:])})
+    with pytest.raises(embank.torch.RowsMismatch, match="ads' has num_embeddings=250, saved as 200"):
+        job.rows.warm_start(folder / "prod")
+    job.rows.warm_start(folder / "prod", resized=["*.ads"])
+    [ours], [theirs] = ([it for it in side.rows.tables if it.name.endswith(".ads")] for side in (job, prod))
+    assert (ours.read(range(200))[0] == theirs.read(range(200))[0]).all()
+
+
+def test_a_fork_has_another_num_embeddings_only_if_told(cluster, tmp_path):
+    on_ranks(1, fork_with_more_rows, cluster, tmp_path)

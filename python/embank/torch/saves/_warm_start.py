@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 
-from embank import CheckpointNotFound, Save, UpdatesLost, _native
+from embank import CheckpointNotFound, FileMissing, Save, UpdatesLost, _native
 from embank._config import Init
 from embank._save_files import own_tables
 from embank.torch._errors import RowsMismatch
@@ -26,9 +26,12 @@ from embank.torch.saves._renamed import features_of
 from embank.torch.saves._save_folder import SaveFolder
 from embank.torch.saves._table_checkpoint import banks_of, find_checkpoint, fits_init
 from embank.torch.state._ownership import on_any_rank
+from embank.torch.tensors._bank import UNBOUNDED
 from embank.torch.tensors._moment_tensor import MomentTensor
 from embank.torch.tensors._moments import REPLACED, record_of
 from embank.torch.tensors._weight import Weight
+
+_MOST_SAVES_TRIED = 20
 
 
 def warm_start(
@@ -36,6 +39,7 @@ def warm_start(
     model: nn.Module,
     *,
     skip: Collection[str] = (),
+    resized: Collection[str] = (),
     optimizer_state: bool = False,
     key: str = "model",
     group: dist.ProcessGroup | None = None,
@@ -44,14 +48,16 @@ def warm_start(
 
     The rows replace those of the model's own tables, which keep their names, optimizers, rates, staleness,
     retention and storage. An id without a row gives what it gave the saved model. Tables go by their keys in
-    the state dict, so the two may differ in namespace, prefix, cluster and ``num_embeddings``. The save's
-    folder is only read.
+    the state dict, so the two may differ in namespace, prefix and cluster. It needs no right to write in the
+    save's folder. If it has that, it marks the rows there while it copies them, so that they are not pruned.
 
     Args:
         save: A folder of :func:`save`, for its latest save with rows, or one of :func:`embank.saves`.
         model: The converted model, wrapped as the saved one was.
         skip: What to leave out, on either side: keys of the state dict or names of tables, with ``*`` for any
             text. What the model skips stays as it is.
+        resized: The tables, named likewise, whose ids mean the same though their ``num_embeddings`` differs.
+            That is so if a vocabulary has grown, and not if ids are hashed modulo that number.
         optimizer_state: Copies the rows' optimizer state too. The optimizers must be of the same kinds.
         key: The model's key in the ``state`` that was saved.
         group: The ranks that train together. By default, all of ``torch.distributed``.
@@ -59,7 +65,8 @@ def warm_start(
     Raises:
         RowsMismatch: It names all that only one side has, or that has another shape, or another ``init``
             than the script names, and is not in ``skip``. Nothing has changed.
-        FileMissing: A later save has deleted this one meanwhile. Nothing has changed, so call it again.
+        FileMissing: The rows were deleted while they were copied. Given a folder, it has then tried the
+            latest save again, up to 20 times. Nothing has changed. Have the source keep more saves.
 
     Example::
 
@@ -70,39 +77,64 @@ def warm_start(
     _sharded.refuse_unsupported(model)
     refuse_first_rank_alone(banks_of(model), ranks, "warm_start()")
     with ranks.in_step():
-        start = WarmStart(save, model, key, skip, ranks)
         present = model.state_dict()
-        dense = start.pair_dense(present)
-        start.copy_rows(optimizer_state)
+        dense = (
+            WarmStart(model, key, skip, resized, ranks)
+            .copy_rows(save, optimizer_state, present=present)
+            .dense
+        )
         ranks.on_all(lambda: model.load_state_dict(_sharded.shard_for(model, dense, present), strict=False))
 
 
 class WarmStart:
-    """Making one reads the save, and pairs the tables. Only :meth:`copy_rows` changes anything."""
+    """Pairs a model with a save, and copies the rows. The dense state is left to the caller."""
 
     def __init__(
-        self,
-        save: str | os.PathLike[str] | Save,
-        model: nn.Module,
-        key: str,
-        skip: Collection[str],
-        ranks: Ranks,
+        self, model: nn.Module, key: str, skip: Collection[str], resized: Collection[str], ranks: Ranks
     ) -> None:
-        self._banks, self._ranks = banks_of(model), ranks
-        self._skip = [skip] if isinstance(skip, str) else list(skip)
-        self._url = _native.absolute_url(save.url if isinstance(save, Save) else os.fspath(save))
-        contents = ranks.on_first(lambda: self._read(save)) or b""
-        saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
-        if key not in saved["stateful"]:
-            raise ValueError(f"the save in {self._url} holds no {key!r}, only {list(saved['stateful'])}")
-        self.state: dict[str, Any] = saved["stateful"][key]
-        self._rows = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(self._url)}
-        self._misfits: list[str] = []
+        self._model, self._key, self._banks, self._ranks = model, key, banks_of(model), ranks
+        self._skip, self._resized = ([it] if isinstance(it, str) else list(it) for it in (skip, resized))
+        self.state: dict[str, Any] = {}
+        """The saved model's."""
+        self.dense: dict[str, Any] = {}
+        """Its entries to load."""
         self.sources: dict[str, str] = {}
         """The saved table of each of the model's that gets one."""
-        self._pair_tables(model, saved.get("features", {}))
 
-    def pair_dense(self, present: Mapping[str, Any]) -> dict[str, Any]:
+    def copy_rows(
+        self,
+        save: str | os.PathLike[str] | Save,
+        with_state: bool,
+        init: Init | None = None,
+        present: Mapping[str, Any] | None = None,
+    ) -> WarmStart:
+        """``init`` is one that the script has named for all tables. ``present`` is the model's state dict."""
+        gone: list[object] = []
+        while True:
+            self._open(save)
+            try:
+                self._pair_tables()
+                self.dense = {} if present is None else self._pair_dense(present)
+                self._copy(with_state, init)
+                return self
+            except (CheckpointNotFound, FileMissing):  # A later save may have replaced this one.
+                if isinstance(save, Save) or self._rows in gone or len(gone) + 1 == _MOST_SAVES_TRIED:
+                    raise
+                gone.append(self._rows)
+
+    def _open(self, save: str | os.PathLike[str] | Save) -> None:
+        self._url = _native.absolute_url(save.url if isinstance(save, Save) else os.fspath(save))
+        contents = self._ranks.on_first(lambda: self._read(save)) or b""
+        saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+        if self._key not in saved["stateful"]:
+            raise ValueError(
+                f"the save in {self._url} holds no {self._key!r}, only {list(saved['stateful'])}"
+            )
+        self.state, self._features = saved["stateful"][self._key], saved.get("features", {})
+        self._rows = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(self._url)}
+        self.sources, self._misfits = {}, list[str]()
+
+    def _pair_dense(self, present: Mapping[str, Any]) -> dict[str, Any]:
         """The saved entries to load into a model with the ``present`` state dict."""
         ours, theirs = (
             {
@@ -126,8 +158,7 @@ class WarmStart:
             del dense[key]
         return dense
 
-    def copy_rows(self, with_state: bool, init: Init | None = None) -> None:
-        """``init`` is one that the script has named for all tables."""
+    def _copy(self, with_state: bool, init: Init | None) -> None:
         ranks, client = self._ranks, self._banks[0].client
         tables = [it for it in tables_of(self._banks) if it.name in self.sources]
         saved = ranks.on_first(lambda: find_checkpoint(self._rows)[0]) or {}
@@ -183,18 +214,22 @@ class WarmStart:
         return contents
 
     def _skips(self, *names: str) -> bool:
-        return any(fnmatchcase(name, pattern) for name in names for pattern in self._skip)
+        return _is_named(names, self._skip)
 
-    def _pair_tables(self, model: nn.Module, saved_features: Mapping[str, Sequence[str]]) -> None:
+    def _pair_tables(self) -> None:
         """By their keys. A collection's tables share a key, and go by their features."""
         saved = {key: it.source.names for key, it in self.state.items() if isinstance(it, MomentTensor)}
         features, unpaired, taken = features_of(self._banks), list[str](), set[str]()
-        banks = {key: it.source.bank for key, it in model.state_dict().items() if isinstance(it, Weight)}
+        banks = {
+            key: it.source.bank for key, it in self._model.state_dict().items() if isinstance(it, Weight)
+        }
+        place = self._rows["url"], self._rows["checkpoint"]
+        heights = dict(self._ranks.on_first(lambda: _native.checkpoint_heights(*place)) or ())
         for key, bank in banks.items():
             for own in bank.names:
                 found = saved.get(key, [])
                 if own in features:
-                    found = [it for it in found if set(features[own]) & set(saved_features.get(it, ()))]
+                    found = [it for it in found if set(features[own]) & set(self._features.get(it, ()))]
                 taken.update(found)
                 if self._skips(key, own, *found):
                     continue
@@ -202,8 +237,20 @@ class WarmStart:
                     unpaired.append(own)
                 elif (dim := self.state[key].shape[-1]) != bank.shape[-1]:
                     self._misfits.append(f"the table {own!r} has the dim {bank.shape[-1]}, saved as {dim}")
+                elif not _is_named([key, own, *found], self._resized):
+                    ours = bank.client._num_embeddings.get(own, bank.height)
+                    theirs = heights.get(found[0], self.state[key].shape[0])
+                    if ours != theirs and UNBOUNDED not in (ours, theirs):
+                        self._misfits.append(
+                            f"the table {own!r} has num_embeddings={ours}, saved as {theirs} (name it in "
+                            "`resized` if its ids mean the same)"
+                        )
         taken = set(on_any_rank(taken, self._ranks))
         self._misfits += [f"the save lacks the table {it!r}" for it in unpaired]
         for key, names in saved.items():
             unused = (it for it in names if it not in taken and not self._skips(key, it))
             self._misfits += [f"the model lacks the table {it!r}" for it in unused]
+
+
+def _is_named(names: Sequence[str], patterns: Sequence[str]) -> bool:
+    return any(fnmatchcase(name, pattern) for name in names for pattern in patterns)
