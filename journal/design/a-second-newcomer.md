@@ -31,3 +31,9 @@ The page now has a table of such places.
 By `wc -w` without the API, the manual had grown to 40,218 words, against a limit of 32,000. Most of what went were rare cases that the API reference, a command's help, a module's comment or an entry here also has.
 Those are now links. Some finer points have no other page: the archive's table of events, which of two restores of one table waits, the full list of what the TorchRec sharder refuses, and the profiler's lesser ranges. `615a068f` has the longer text.
 Three examples went too, of windows without PyTorch, of a checkpoint and of a large gradient, and two are shorter.
+
+That cut went too far in the guarantees, and left half a sentence in the page on checkpoints. A comparison with `eb63613d` found these missing, and they are back: the promise about evaluation, with its test and the agreement of `train()` and `eval()`;
+what two damaged copies take, with its test; and the sizes of the lossy wires' errors, with the warning that a small gradient may be decoded as zero. The table of held gradients' log loss stays a sentence.
+
+To make room for those and for DynamicEmb, other topics went: the examples of an export in Python, of `regroup` and of a second optimizer; exports' cursors; tables that 0.3 left closed; HET's and PERSIA's columns in the comparison; and the finer points of stepping twice.
+The recipe for a cluster around an orphan is now in `orphan.rs`, and the list of what format 10 added is [in the journal](old-data-fixtures.md#what-format-10-added). `a9603353` has the longer text.

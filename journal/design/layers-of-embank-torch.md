@@ -24,8 +24,60 @@ A loader that `prefetch` has wrapped is left out. One of 0.4 names a class that 
 
 **Patches.** `_patches.py` lists every function of PyTorch and TorchRec that is replaced, and other files add hooks to them. That replaced three ways of not patching twice.
 
-**Decisions by the call stack** all remain, because none was free. Without them `orthogonal_` [sets the rows before it raises](../bugs/torch/orthogonal-init-raised-late.md), a Lightning evaluation
-passes for a resumed fit, a full state dict of FSDP2 follows the rows but not the dense weights, and two checks of TorchRec's models cannot tell who calls. That is from reading, and no removal was tried.
+Two more had been left outside it: the ATen operator that `other.data = weight` asks, and the list of types that `_foreach_` operations accept. They are there now.
+That makes 20 replaced functions and those two, against an aim of five.
+
+## Decisions by the call stack
+
+The aim was none. **One of the five is gone, and four remain,** all in `_callers.py`. Each check was turned off in turn, and the tests near it were run.
+
+| Check | Without it | Outcome |
+|---|---|---|
+| A copy that comes from `orthogonal_` | The rows are [set before the call raises](../bugs/torch/orthogonal-init-raised-late.md) | **Replaced.** That function copies into `weight.view_as(q)`, and the dispatcher sees the view. So a copy into any `view()` of a weight now raises, as one into `view(-1)` already did. `weight.view_as(x).copy_(x)` has to become `weight.copy_(x)` |
+| A Lightning hook that passes only a part of its module | `load_from_checkpoint` in an evaluator rolls a running job's rows back, with no error | Kept. Demanding `trains` whenever Lightning is imported would be safe, but breaks resumes that work today. A record of parent modules would be one more watcher, and would miss an unpickled model |
+| `get_model_state_dict(full_state_dict=True)` | Under FSDP2, a best model that was kept in this way raises when it is loaded | Kept. The only other way in is a patch of `_maybe_full_or_cpu_state_dict`, and we add no patches |
+| The file that `torch.distributed.checkpoint` is loading | Four tests fail, of a folder whose checkpoint is still plain TorchRec's | Kept. The planner, which is patched already, gets the metadata but not the reader, and only the file shows whether it has rows |
+| Who calls a reordered `KeyedTensor.values()` | **No test failed.** But `KTRegroupAsDict` asks for the keys only once, so its second call is refused. A test now has that | Kept |
+
+We had guessed that the last was needed for `KeyedTensor.regroup`, which asks for the keys first and so passes without it.
+
+## The size
+
+The mark was 14,000 lines, and **the layer has about 17,900.** Of those, 12,400 are code, 2,300 comments and docstrings, and 3,100 blank.
+Searches with vulture and for repeated lines found three unused definitions, and four small steps that were written three or four times. Removing them saved about 40 lines.
+Giving some 200 comments their subjects added about 300 lines.
+
+The merges that had been proposed all cost users something, so none was made. That is from reading, and none was built.
+
+| Merge | Lines | What users would lose |
+|---|--:|---|
+| Always count skipped steps on the shards (`_gaps.py`) | Under 160 | A model whose tables take turns would make a call to the shards in every step. Old saves' files would still have to be read |
+| Have `save` take `trains=` (`_runs.py`) | Under 190 | A job that saves before its first step, as the quick start does, could not roll back without it |
+| One lock for a folder of saves (`_save_lock.py`) | 115 | Trainers that save in turn would time out in their next step |
+| `accept_current_rows()` only for loads and copies | About 10 | `Optimizer` has `rows_state` already, but released programs use the block |
+
+So the mark needs features to go, and nearly all of these. The counts are of whole files, and each feature has some more lines elsewhere.
+
+| Feature | Lines |
+|---|--:|
+| Scoring with a published version | 820 |
+| Loading rows from state dicts, and keeping small tables' rows through an evaluation | 635 |
+| FSDP2 and sharded dense state | 480 |
+| torchft | 460 |
+| Guessing where a batch keeps its ids | 350 |
+| A loader's position under `prefetch` | 300 |
+| Saves and pickles of earlier releases | 280 |
+| The all-reduce of windows | 265 |
+| `in_backward` | 220 |
+| Forks | 210 |
+| `torch.compile` without graph breaks | 170 |
+| In all, against 3,900 that would have to go | 4,190 |
+
+## Names
+
+Four names each stood for several types. A *cut* is now only the snapshot with which a save begins, and expiry's is a *cutoff*. A *seat* is only a place in a job, and a connection has a *slot*.
+The others took a qualifier or a name of their own, such as `CommitMark`, `PushAttempt` and `RunningCopy`. Nothing stored or sent changed, since fields go by their numbers.
+Variables and a few variants, such as the simulator's `Fault::Cut`, keep the short words.
 
 ## The attack
 

@@ -4,7 +4,7 @@
 
 **The cause.** It copies a matrix into the weight, which is allowed, and then scales that in place, which is not.
 
-**The fix.** A copy that comes from that function is refused.
+**The fix.** That function copies into a view of the weight, and such a copy is refused. At first it was recognised by the call stack.
 
 **What it cost.** Nothing.
 

@@ -46,8 +46,8 @@ def entry_being_loaded() -> tuple[Any, str] | None:
 def is_called_by_torchrec() -> bool:
     """Whether TorchRec's own code has called the function that asks.
 
-    That code, as in ``regroup``, finds a ``KeyedTensor``'s columns by their keys. A model may rely on their
-    order, and calls the same ``values()``.
+    That code, as in ``KTRegroupAsDict``, finds a ``KeyedTensor``'s columns by their keys. A model may rely on
+    their order, and calls the same ``values()``.
     """
     return _module_of(sys._getframe(2)).startswith(("torchrec.sparse", "torchrec.modules"))
 

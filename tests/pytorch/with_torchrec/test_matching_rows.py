@@ -5,6 +5,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from pair import Job, assert_close, batches, new_rows
 from torchrec import KeyedTensor
+from torchrec.modules.regroup import KTRegroupAsDict
 from torchrec.optim import RowWiseAdagrad
 
 import embank
@@ -88,6 +89,9 @@ def test_after_an_import_a_reordered_output_must_be_taken_by_name(client, tmp_pa
         pool(batch.features).values()
     assert pool(batch.features).keys() != theirs.keys()
     assert_close(KeyedTensor.regroup([pool(batch.features).wait()], [theirs.keys()])[0], theirs.values())
+    regroup = KTRegroupAsDict([theirs.keys()], ["all"])
+    for _ in range(2):  # It asks for the keys only in its first call.
+        assert_close(regroup([pool(batch.features).wait()])["all"], theirs.values())
     ours.rows.save(tmp_path / "moved")
     (later := Job(new_rows(client, prefix=ours.rows._maker.prefix))).rows.restore(tmp_path / "moved")
     with pytest.raises(RowsMismatch, match="in the old order"):
