@@ -18,7 +18,7 @@ class Holder(NamedTuple):
 
     job_id: int | None
     seat: tuple[int, int] | None
-    """The id of its term, and its number in that."""
+    """The id of the host's term, and the host's number in that term."""
     only_step: int | None
     """The step of its open round, if it has no gradients from any earlier one."""
     is_dead: bool
@@ -56,7 +56,7 @@ _LEFT: dict[tuple[object, str], dict[int, Peers]] = {}
 
 
 def note_declared(job: "Job") -> None:
-    """A job's name can be used again. The steps from here on are then the new job's."""
+    """Notes a new job. If it reuses an earlier job's name, the steps from here on are the new job's."""
     _, term_id = job._native.ids()
     for left in (_LEFT.get(_key(it), {}) for it in job.tables):
         if peers := left.get(term_id):
@@ -64,7 +64,7 @@ def note_declared(job: "Job") -> None:
 
 
 def note_left(job: "Job") -> None:
-    """For a job that has closed, or is about to regroup."""
+    """Remembers the peers of an undrained job that has closed, or is about to regroup."""
     forget_earlier_terms(job)
     if is_undrained(job):
         peers = Peers.of(job)
@@ -73,7 +73,10 @@ def note_left(job: "Job") -> None:
 
 
 def forget_earlier_terms(job: "Job") -> None:
-    """Hosts flush to join a term. So once that is under way, the earlier terms have only those left out."""
+    """Forgets the peers of the job's earlier terms, once the present term is under way.
+
+    Hosts flush to join a term, so only those that were left out can still hold an earlier term's gradients.
+    """
     if job.term is not None and (job.hosts == 1 or job.next_step > job._first_step):
         job_id, term_id = job._native.ids()
         for left in (_LEFT.get(_key(it), {}) for it in job.tables):

@@ -76,7 +76,7 @@ class Trainer(NamedTuple):
     untouched: Sequence[int] = ()
     """The numbers of later saves than `seen` that were complete before its first step."""
     cluster: int | None = None
-    """The one whose rows it trains. `None` stands for any."""
+    """The cluster whose rows the program trains. `None` stands for any."""
 
     def may_have_replaced(self, save: Entry) -> bool:
         """Whether it began after the program of that save had resumed or connected, and is no colleague.
@@ -97,7 +97,7 @@ class Trainer(NamedTuple):
         )
 
     def is_rival_of(self, save: Entry) -> bool:
-        """Whether that save may also have this one's steps in its rows."""
+        """Whether this program may have replaced that save's, and its steps may be in the save's rows."""
         return self.may_have_replaced(save) and save.number > self.seen and save.number not in self.untouched
 
 
@@ -175,7 +175,7 @@ class Listing:
         return [it for it in [*self.trainers.values(), *savers] if it.is_rival_of(save)]
 
     def _read_trainers(self) -> dict[str, Trainer]:
-        """By the names of their files. A damaged file counts as one that was never written."""
+        """The folder's trainers, by their files' names. A damaged file counts as never written."""
         trainers = {}
         for name in sorted(filter(_TRAINER_FILE.fullmatch, self.names)):
             with suppress(ValueError, TypeError):
