@@ -43,7 +43,7 @@ We had guessed that the last was needed for `KeyedTensor.regroup`, which asks fo
 
 ## The size
 
-The mark was 14,000 lines, and **the layer has about 17,900.** Of those, 12,400 are code, 2,300 comments and docstrings, and 3,100 blank.
+The mark was 14,000 lines, and **the layer has about 18,000.** Of those, 12,500 are code, 2,350 comments and docstrings, and 3,150 blank.
 Searches with vulture and for repeated lines found three unused definitions, and four small steps that were written three or four times. Removing them saved about 40 lines.
 Giving some 200 comments their subjects added about 300 lines.
 
@@ -71,7 +71,7 @@ So the mark needs features to go, and nearly all of these. The counts are of who
 | `in_backward` | 220 |
 | Forks | 210 |
 | `torch.compile` without graph breaks | 170 |
-| In all, against 3,900 that would have to go | 4,190 |
+| In all, against 4,000 that would have to go | 4,190 |
 
 ## Names
 

@@ -15,7 +15,7 @@ from torch import Tensor
 
 
 class OnEveryPass:
-    """A node's hook that is called as it is."""
+    """Marks a node's hook that is called in every pass, and must not be wrapped again."""
 
     def __init__(self, hook: Callable[..., Any]) -> None:
         self._hook = hook
@@ -25,7 +25,7 @@ class OnEveryPass:
 
 
 def unless_unused(hook: Any) -> Callable[[Any], Any]:
-    """For the hook of an output or a weight."""
+    """Wraps the hook of an output or a weight, so that a pass without a gradient for that skips it."""
     if getattr(hook, "__module__", None) == "torch.autograd.graph":
         # That of `register_multi_grad_hook` waits for a call from every node that the pass reaches. Only the
         # program's own function, which it then calls with all the gradients, may be left out.
@@ -42,7 +42,7 @@ def unless_unused(hook: Any) -> Callable[[Any], Any]:
 
 
 def spare_hooks_of(node: Any) -> None:
-    """For a weight's ``AccumulateGrad``, which this pass is about to reach with nothing for it."""
+    """Has the hooks of a weight's ``AccumulateGrad`` node skip the passes that bring it no gradient."""
     for register in node.register_prehook, node.register_hook:
         with register(OnEveryPass(lambda *_: None)) as handle:  # Only a handle leads to the node's hooks.
             hooks = handle.hooks_dict_ref()
@@ -52,7 +52,7 @@ def spare_hooks_of(node: Any) -> None:
 
 
 def _unless_all_none(hook: Callable[..., Any]) -> OnEveryPass:
-    """Its last argument has the gradients."""
+    """Wraps a hook whose last argument has the gradients, so that it is skipped if all are ``None``."""
 
     def call(*args: Sequence[Tensor | None]) -> Any:
         return None if all(it is None for it in args[-1]) else hook(*args)
