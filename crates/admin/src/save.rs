@@ -442,7 +442,9 @@ impl Save<'_> {
             let TableStats { rows, versions, updates, retention: retention_counts, .. } = stats;
             let TableInfo { id, name, spec, staleness, retention, salt, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
-            let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
+            let mut round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
+            // One shard's verdict must not hold for all of a cluster that has other shards.
+            round_history.watch = Default::default();
             let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
             SavedTable {
                 id,

@@ -105,6 +105,8 @@ counters! {
         rows_checked: u64,
         /// Urgent rows that were requested between two steps, while the trainers waited.
         rows_peeked: u64,
+        /// Requested rows whose shard had suspended the default slack, because gradients showed that it harms the model.
+        rows_without_slack: u64,
 
         /// Updates that were accepted: one for each distinct row of a trainer's step.
         updates_accepted: u64 => updates,
@@ -183,7 +185,8 @@ macro_rules! lane_counts {
 }
 
 lane_counts! {
-    host_rows, rows_requested, rows_pulled, rows_unwritten, rows_checked, rows_peeked, updates_acknowledged,
+    host_rows, rows_requested, rows_pulled, rows_unwritten, rows_checked, rows_peeked, rows_without_slack,
+    updates_acknowledged,
     rows_pushed, pushed_early, cached_rows, dirty_rows, bytes, evictions, foreign_writes,
     unrepeatable_events
 }

@@ -17,8 +17,8 @@ use bytes::Bytes;
 use embank_rows::{ShardSalt, TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TableStats, TimeLags};
 use embank_wire::{
-    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, Staleness,
-    frame,
+    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, SlackWatch,
+    Staleness, frame,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -147,15 +147,19 @@ pub struct SavedShard {
     /// The same for [`RoundHistory::rate_sum`]. In windows, each shard hears the rates of other steps.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rate_sums: BTreeMap<u32, u64>,
+    /// Its [`RoundHistory::watch`]. Each holds from its table on, since tables that are trained together have the same.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub watches: BTreeMap<u32, SlackWatch>,
 }
 
 impl SavedShard {
-    /// Notes what of its `own` history of a table's rounds the `table` does not have.
+    /// Notes what of its `own` history of a table's rounds the `table` does not have. Tables must come in order of id.
     pub fn set_round_history(&mut self, table: &SavedTable, own: &RoundHistory) {
         let (id, common) = (table.id.0, &table.round_history);
         self.rounds.extend((own.rounds != common.rounds).then_some((id, own.rounds)));
         self.peak_rates.extend((own.peak_rate != common.peak_rate).then_some((id, own.peak_rate)));
         self.rate_sums.extend((own.rate_sum != common.rate_sum).then_some((id, own.rate_sum)));
+        self.watches.extend((own.watch != self.watch(id)).then_some((id, own.watch)));
         let are_short = own.has_short_leases;
         self.short_leases.extend((are_short != common.has_short_leases).then_some((id, are_short)));
     }
@@ -168,8 +172,13 @@ impl SavedShard {
             peak_rate: self.peak_rates.get(&id).copied().unwrap_or(common.peak_rate),
             has_short_leases: self.short_leases.get(&id).copied().unwrap_or(common.has_short_leases),
             rate_sum: self.rate_sums.get(&id).copied().unwrap_or(common.rate_sum),
+            watch: self.watch(id),
             ..common.clone()
         }
+    }
+
+    fn watch(&self, table: u32) -> SlackWatch {
+        self.watches.range(..=table).next_back().map(|(_, &watch)| watch).unwrap_or_default()
     }
 }
 

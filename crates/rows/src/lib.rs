@@ -22,6 +22,7 @@ mod many_steps;
 mod optimizer;
 mod precision;
 mod simd;
+mod sketch;
 mod storage;
 mod table;
 
@@ -48,5 +49,6 @@ pub use precision::{PullPrecision, TypicalGradient};
 pub use simd::{
     accumulate, add_within, dispatch, lanes_holding, largest_magnitude, mean_square, prefetch, prefetch_at,
 };
+pub use sketch::{StepSketch, project, projected_step};
 pub use storage::{Rounding, Storage, round_to_bits};
 pub use table::{MAX_DIM, TableSpec};

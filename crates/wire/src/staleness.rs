@@ -18,7 +18,7 @@ pub struct Staleness {
     // 9106b23). Turn on: if you need those weights.
     // Journal: journal/design/leases.md, journal/design/passing-the-gate.md, and journal/design/weight-decay.md for FTRL.
     /// How long the rows' leases are in a job of several hosts. 0 is exact training, and `None` is the default for
-    /// the table's optimizer.
+    /// the table's optimizer, which shards [suspend](crate::SlackWatch) while it harms the model.
     pub slack: Option<f32>,
     /// R: how many optimizer steps a served row may lack.
     pub read_bound: u32,

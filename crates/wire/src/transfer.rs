@@ -13,6 +13,7 @@ use crate::cluster::{History, LogIndex};
 use crate::generation::{Generation, Moment};
 use crate::lineage::{Lineage, Mark};
 use crate::retention::RetentionCounts;
+use crate::slack_watch::SlackWatch;
 use crate::window::TableAge;
 use crate::worker::Step;
 
@@ -318,6 +319,9 @@ pub struct RoundHistory {
     /// were taken up to format 9 are not in it.
     #[serde(default)]
     pub rate_sum: u64,
+    /// Whether this shard has found that the default slack harms the table.
+    #[serde(default)]
+    pub watch: SlackWatch,
 }
 
 impl RoundHistory {

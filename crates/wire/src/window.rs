@@ -134,6 +134,11 @@ impl Lag {
             allowed: self.allowed.saturating_add(other.allowed),
         }
     }
+
+    /// So many `times` itself.
+    pub fn times(self, times: u64) -> Self {
+        Self { expected: self.expected.saturating_mul(times), allowed: self.allowed.saturating_mul(times) }
+    }
 }
 
 impl Nominees {

@@ -232,6 +232,8 @@ pub struct Rows {
     pub window: Option<Arc<WindowAnswer>>,
     /// For [`ReadKind::Ages`].
     pub ages: Vec<(TableId, TableAge)>,
+    /// Whether the shard has [suspended](crate::SlackWatch) the slack of any of these rows' tables. It is only counted.
+    pub is_slack_suspended: bool,
 }
 
 impl Rows {

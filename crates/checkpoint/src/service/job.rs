@@ -307,6 +307,7 @@ mod tests {
             is_exact: true,
             overlaps: Default::default(),
             window: None,
+            echo: None,
             rules: Round::RULES,
         });
         primary.submit(round.clone()).unwrap();

@@ -5,9 +5,9 @@
 
 use embank_rows::TableId;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Rates, Step, Stride};
+use embank_wire::{Echo, Rates, Step, Stride};
 
-use super::rates;
+use super::{rates, watch};
 
 /// In order of id. Only tables that exist are covered, so there are never more stretches than tables.
 #[derive(Clone, Default)]
@@ -23,7 +23,7 @@ struct Stretch {
 }
 
 /// What a round says to all its tables, besides rates and gradients.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct RoundTerms {
     pub step: Option<Step>,
     pub hosts: u32,
@@ -34,6 +34,10 @@ pub(crate) struct RoundTerms {
     pub stride: Option<Stride>,
     /// For how many steps it counts in the tables that it has rates for.
     pub trained_steps: u32,
+    /// See [`watch::count_rows`].
+    pub pushed_rows: u64,
+    /// It counts in the tables that it has rates for.
+    pub echo: Option<Echo>,
 }
 
 impl Histories {
@@ -115,7 +119,12 @@ impl Histories {
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
-        self.0.iter().flat_map(|it| (it.first.0..=it.last.0).map(TableId))
+        self.stretches().flat_map(|(ids, _)| ids)
+    }
+
+    /// Each history, with the tables that share it.
+    pub fn stretches(&self) -> impl Iterator<Item = (impl Iterator<Item = TableId>, &RoundHistory)> {
+        self.0.iter().map(|it| ((it.first.0..=it.last.0).map(TableId), &it.history))
     }
 
     /// The place of a table's stretch, or else where one would belong.
@@ -149,6 +158,9 @@ impl Stretch {
     fn note(&mut self, terms: RoundTerms, rate: Option<f32>, is_counted: bool) {
         let step = terms.step.unwrap_or(self.history.next_step);
         rates::record(&mut self.history, step, terms.hosts, rate, self.steps_kept);
+        if let Some(echo) = terms.echo.filter(|_| is_counted) {
+            watch::note(&mut self.history, echo);
+        }
         let steps = if is_counted { terms.trained_steps } else { 0 };
         self.history.rounds = self.history.rounds.saturating_add(steps.into());
         if let Some(rate) = rate.filter(|_| terms.rules > 3) {
@@ -164,8 +176,16 @@ mod tests {
 
     use super::*;
 
-    const TERMS: RoundTerms =
-        RoundTerms { step: None, hosts: 2, is_exact: false, rules: 2, stride: None, trained_steps: 1 };
+    const TERMS: RoundTerms = RoundTerms {
+        step: None,
+        hosts: 2,
+        is_exact: false,
+        rules: 2,
+        stride: None,
+        trained_steps: 1,
+        pushed_rows: 0,
+        echo: None,
+    };
 
     #[test]
     fn tables_that_share_stretches_remember_what_each_would_by_itself() {

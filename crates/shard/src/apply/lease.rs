@@ -14,6 +14,8 @@
 //! [`Staleness::longest_lease`]. The row is due when `(step + hash(id)) % period == 0`. All of this follows from the
 //! log and the step's number: a read changes nothing, so a failover loses nothing.
 //!
+//! The default slack counts as 0 while the shard has [suspended](watch) it.
+//!
 //! With `adaptive=False` every row has the longest period, except that none is longer than the row's `past` if the
 //! table was created with a `max_rows`, or has ever exceeded one.
 //!
@@ -21,12 +23,13 @@
 //! the window takes the place of the step.
 
 use embank_planted::planted;
-use embank_rows::{KeptGradient, RowId, TableSpec};
+use embank_rows::{KeptGradient, RowId, StepSketch, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{LogIndex, RowLease, Staleness, Step, Stride};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
+use crate::apply::watch;
 use crate::retention::ages::changed_at;
 use crate::windows::rule;
 
@@ -41,8 +44,10 @@ const DAMPING: f32 = 4.25;
 /// Makes a row's due steps independent of its shard.
 const PHASE_SALT: u64 = 0x1ea5e;
 
-/// The low bits of [`RowUsage::moved_at_and_period`] hold the period.
+/// The low bits of [`RowUsage::moved_at_and_period`] hold the period, the next the step, and the rest the sketch.
 const PERIOD_BITS: u32 = 4;
+const STEP_BITS: u32 = 20;
+const SKETCH_SHIFT: u32 = PERIOD_BITS + STEP_BITS;
 
 /// The part of a row's header that its calendar follows from. All zero is a row that has been in no round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
@@ -52,7 +57,7 @@ pub(crate) struct RowUsage {
     past: f32,
     /// How often it occurs in a step, on all hosts together. 0 until its first round.
     pace: f32,
-    /// The low bits of the step of its last round, and then log2 of its period.
+    /// From the top: any sketch of its last step, the low bits of the number of that step, and log2 of its period.
     moved_at_and_period: u32,
 }
 
@@ -76,8 +81,15 @@ impl RowUsage {
 
     /// How often it occurred in the window before the one that ends at `turn`, if the round of that one has moved it.
     #[inline(always)]
-    pub fn in_window_before(self, turn: Step, stride: u32) -> f32 {
-        if self.steps_since_move(turn) == Some(stride) { self.pace * stride as f32 } else { 0.0 }
+    pub fn in_window_before(self, turn: Step, stride: u32, layout: UsageLayout) -> f32 {
+        if self.steps_since_move(turn, layout) == Some(stride) { self.pace * stride as f32 } else { 0.0 }
+    }
+
+    /// With the `sketch` of the step that it is about to take.
+    #[inline]
+    pub fn with_sketch(self, sketch: StepSketch) -> Self {
+        let rest = self.moved_at_and_period % (1 << SKETCH_SHIFT);
+        Self { moved_at_and_period: u32::from(sketch.0) << SKETCH_SHIFT | rest, ..self }
     }
 
     /// Itself, unless it came from a damaged file.
@@ -109,11 +121,42 @@ impl RowUsage {
 
     /// How long before `step` the row last moved, unless it never has, or did so in a job that had counted further.
     #[inline(always)]
-    fn steps_since_move(self, step: Step) -> Option<u32> {
-        let moved_at = self.moved_at_and_period >> PERIOD_BITS;
-        let steps = ((step.0 as u32).wrapping_sub(moved_at) << PERIOD_BITS) as i32 >> PERIOD_BITS;
-        (self.pace > 0.0 && steps > 0).then_some(steps as u32)
+    fn steps_since_move(self, step: Step, layout: UsageLayout) -> Option<u32> {
+        let steps = (step.0 as u32).wrapping_sub(self.moved_at_and_period >> PERIOD_BITS) & layout.step_mask;
+        let most = step.0.clamp(layout.gap_always_believed.into(), layout.longest_gap.into()) as u32;
+        (self.pace > 0.0 && steps > 0 && steps <= most).then_some(steps)
     }
+}
+
+/// What a round makes of the bits of [`RowUsage::moved_at_and_period`] above the period.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct UsageLayout {
+    /// Of the low bits of a step's number.
+    step_mask: u32,
+    /// A row may have rested for up to the first of these steps, and for up to the second if the job has counted so far.
+    gap_always_believed: u32,
+    longest_gap: u32,
+    /// The bits that stay as they are.
+    kept_mask: u32,
+}
+
+impl UsageLayout {
+    /// A row that rests for over a million steps seems to have rested for less, which can only shorten its next lease.
+    pub const PLAIN: Self = Self {
+        step_mask: (1 << STEP_BITS) - 1,
+        gap_always_believed: 0,
+        longest_gap: (1 << STEP_BITS) - 1,
+        kept_mask: 0,
+    };
+    /// For a round that gives each row its [sketch](RowUsage::with_sketch).
+    pub const SKETCHED: Self = Self { kept_mask: u32::MAX << SKETCH_SHIFT, ..Self::PLAIN };
+    /// Up to format 10, all of them were the step's.
+    pub const EARLIER: Self = Self {
+        step_mask: u32::MAX >> PERIOD_BITS,
+        gap_always_believed: u32::MAX >> (PERIOD_BITS + 1),
+        longest_gap: u32::MAX >> (PERIOD_BITS + 1),
+        kept_mask: 0,
+    };
 }
 
 impl From<RowUsage> for [u8; 12] {
@@ -143,6 +186,7 @@ pub(crate) struct Calendar {
     root_of_dim: f32,
     /// A mature row's batch, over the root of its past.
     batch_scale: f32,
+    layout: UsageLayout,
 }
 
 impl Calendar {
@@ -163,6 +207,8 @@ impl Calendar {
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
         // An exact table can be in the round of a window too, since a job leaves windows only after its first step on one.
         let is_damped = longest > 0 && staleness.adaptive && spec.optimizer.is_adagrad();
+        let is_suspended = staleness.slack.is_none() && watch::is_suspended(history);
+        let slack = if is_suspended { 0.0 } else { staleness.slack_under(&spec.optimizer) };
         Self {
             longest,
             longest_log2: longest.next_power_of_two().ilog2(),
@@ -174,13 +220,35 @@ impl Calendar {
             rounds: history.rounds.saturating_sub(history.rounds_before_reset).max(1) as f32,
             urgent_share: URGENT_SHARE / hosts.sqrt(),
             damping: if is_damped { DAMPING * root_of_dim / hosts.sqrt() } else { 0.0 },
-            batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
+            batch_scale: slack * hosts.sqrt() / first_step,
+            layout: UsageLayout::PLAIN,
         }
     }
 
     /// The calendar of an earlier release, whose leases were short while a table `is_limited`.
     pub fn with_limit(self, is_limited: bool) -> Self {
         Self { is_limited, ..self }
+    }
+
+    pub fn with_layout(self, layout: UsageLayout) -> Self {
+        Self { layout, ..self }
+    }
+
+    /// Whether it would have slack, but for a suspension.
+    #[inline]
+    pub fn is_suspended(&self) -> bool {
+        self.is_adaptive && self.longest > 0 && self.batch_scale == 0.0
+    }
+
+    /// A row's sketched step, if the gradients that it brings to the round of `step` follow that directly and were made
+    /// without all that they ask for: they were held, or the row was not peeked at. Otherwise 0.
+    #[inline]
+    pub fn unseen_step(&self, usage: RowUsage, step: Step) -> f32 {
+        let period = self.period(usage);
+        let follows = usage.steps_since_move(step, self.layout).is_some_and(|steps| steps <= period);
+        let is_stale = period > 1 || !self.is_urgent(usage);
+        let sketch = StepSketch((usage.moved_at_and_period >> SKETCH_SHIFT) as u8);
+        if follows && is_stale { sketch.into() } else { 0.0 }
     }
 
     /// Whether no gradient is held back, and no row served late.
@@ -192,7 +260,7 @@ impl Calendar {
     /// How many steps' gradients a row may be bringing to the round of `step`.
     #[inline(always)]
     pub fn steps_held(&self, usage: RowUsage, step: Step) -> u32 {
-        self.period(usage).min(usage.steps_since_move(step).unwrap_or(u32::MAX))
+        self.period(usage).min(usage.steps_since_move(step, self.layout).unwrap_or(u32::MAX))
     }
 
     /// The rate for a row's step in the round of `step`, on `occurrences` that hosts have held for so many `steps`.
@@ -206,7 +274,7 @@ impl Calendar {
     #[inline(always)]
     pub fn damped(&self, rate: f32, usage: RowUsage, step: Step, steps: u32, occurrences: u32) -> f32 {
         if self.is_in_windows() && self.damping > 0.0 {
-            let previous = usage.in_window_before(step, self.stride());
+            let previous = usage.in_window_before(step, self.stride(), self.layout);
             return rule::damped(rate, self.root_of_dim, occurrences.max(1) as f32, previous, usage.past);
         } else if steps == 1 {
             return rate;
@@ -220,7 +288,7 @@ impl Calendar {
     #[inline(always)]
     pub fn after_round(&self, usage: RowUsage, step: Step, occurrences: u32) -> RowUsage {
         let occurrences = occurrences.max(1) as f32;
-        let steps = usage.steps_since_move(step).unwrap_or(self.period(usage));
+        let steps = usage.steps_since_move(step, self.layout).unwrap_or(self.period(usage));
         let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
         let expected_pace = pace.max(past / self.rounds);
         let earned = whole_log2((self.batch(past) - self.hosts) / expected_pace);
@@ -229,7 +297,9 @@ impl Calendar {
         // The next window's damping needs these occurrences back, however long the row had been idle before them.
         let pace =
             if self.is_in_windows() { occurrences / self.steps_held(usage, step) as f32 } else { pace };
-        RowUsage { past, pace, moved_at_and_period: (step.0 as u32) << PERIOD_BITS | period_log2 }
+        let UsageLayout { step_mask, kept_mask, .. } = self.layout;
+        let (kept, moved_at) = (usage.moved_at_and_period & kept_mask, step.0 as u32 & step_mask);
+        RowUsage { past, pace, moved_at_and_period: kept | moved_at << PERIOD_BITS | period_log2 }
     }
 
     /// The lease of a copy that is for `step`, and lacks the rounds of so many `steps_lacked` before it. In windows
@@ -256,9 +326,7 @@ impl Calendar {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
             is_previewed: false,
-            is_urgent: self.is_adaptive
-                && !self.is_in_windows()
-                && (usage.pace == 0.0 || usage.pace >= self.urgent_share * batch),
+            is_urgent: self.is_urgent(usage),
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }
@@ -268,6 +336,13 @@ impl Calendar {
     pub fn samples_served(&self, usage: RowUsage, lease: RowLease) -> f32 {
         let steps = if lease.is_lasting { f32::from(lease.due_in) + 1.0 } else { 1.0 };
         usage.pace * steps * self.stride() as f32 / self.hosts
+    }
+
+    #[inline]
+    fn is_urgent(&self, usage: RowUsage) -> bool {
+        self.is_adaptive
+            && !self.is_in_windows()
+            && (usage.pace == 0.0 || usage.pace >= self.urgent_share * self.batch(usage.past))
     }
 
     #[inline]

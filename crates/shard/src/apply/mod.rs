@@ -14,3 +14,4 @@ pub(crate) mod round;
 pub(crate) mod sizes;
 mod steps;
 pub(crate) mod sums;
+pub(crate) mod watch;

@@ -50,8 +50,14 @@ pub(crate) struct OpenRows<'a> {
 impl Preview {
     /// The preview of a round that has no parts yet.
     pub fn new(step: Option<Step>, hosts: u32) -> Self {
-        let terms =
-            RoundTerms { step, hosts, is_exact: true, rules: Round::RULES, stride: None, trained_steps: 1 };
+        let terms = RoundTerms {
+            step,
+            hosts,
+            is_exact: true,
+            rules: Round::RULES,
+            trained_steps: 1,
+            ..Default::default()
+        };
         let (named_rates, rates) = (RoundRates::new(step), Rates::default());
         Self { terms, named_rates, rates, sums: None, is_forecast_broken: false, stepped: None }
     }

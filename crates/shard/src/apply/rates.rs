@@ -105,6 +105,7 @@ pub(crate) fn check(history: &RoundHistory) -> Result<(), Invalid> {
         rates.len() <= Staleness::MAX_LEASE_STEPS as usize + 1 && rates.is_sorted_by(|a, b| a.0 < b.0),
         "the saved learning rates are too many, or out of order"
     );
+    require!(history.watch.is_sound(), "the saved measurements of the slack are negative or not finite");
     rates.iter().map(|&(_, rate)| rate).chain([history.peak_rate]).try_for_each(check_lr)
 }
 

@@ -4,7 +4,7 @@
 //! that of their arrival. A [`crate::Preview`] shows readers the step before it is logged, with the same arithmetic.
 
 use embank_rows::{ShardSalt, TableId};
-use embank_wire::{Author, Catalog, Forecast, JobId, Push, Rates, Step, TableInfo, WriterId};
+use embank_wire::{Author, Catalog, Echo, Forecast, JobId, Push, Rates, Step, TableInfo, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::histories::RoundTerms;
@@ -12,6 +12,7 @@ use crate::apply::mentions::SummedTable;
 use crate::apply::overlaps::JobOverlaps;
 use crate::apply::rates::{self, RoundRates};
 use crate::apply::steps::{SteppedTable, Stepper, Steps};
+use crate::apply::watch;
 use crate::shard::Shard;
 use crate::table::ApplyContext;
 use crate::windows::WindowRound;
@@ -40,17 +41,20 @@ pub struct Round {
     /// Under 1 fixed leases are short for just as long as the table has a `max_rows`.
     /// Under 2 it does not count among its author's rounds.
     /// Under 3 it adds nothing to its tables' sums of rates.
+    /// Under 4 it sketches no row's step, and a row remembers more bits of the step's number instead.
     pub rules: u32,
     /// If it ends a window of a job that has long rounds.
     pub window: Option<Box<WindowRound>>,
+    /// If the primary has measured it. See `watch.rs`.
+    pub echo: Option<Echo>,
 }
 
 impl Round {
     /// The [`Self::rules`] of this release.
-    pub const RULES: u32 = 4;
+    pub const RULES: u32 = 5;
 
     /// The round of these tagged `pushes`, at the mean of the rates that they name. [`Shard::round_of`] is quicker,
-    /// and also elects a window's hot rows.
+    /// and also elects a window's hot rows and measures the echo.
     pub fn new(step: Option<Step>, hosts: u32, pushes: Vec<Push>, catalog: &Catalog) -> Self {
         Self::with_salts(step, hosts, pushes, catalog, |id| catalog.table(id).map(TableInfo::shard_salt))
     }
@@ -76,7 +80,8 @@ impl Round {
             rates.add(&tag.rates);
             rates.bound_by(catalog);
         }
-        Self { step, hosts, rates: rates.means(), pushes, is_exact, overlaps, rules: Self::RULES, window }
+        let (rates, rules) = (rates.means(), Self::RULES);
+        Self { step, hosts, rates, pushes, is_exact, overlaps, rules, window, echo: None }
     }
 
     /// The hosts of a synchronous round, whose parts are in their order. Only the earlier steps of a drain may lack some
@@ -102,11 +107,16 @@ impl Shard {
     pub fn round_of(&self, step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Round {
         let windows = pushes.iter_mut().filter_map(|push| push.tag.as_mut()?.window.as_mut());
         let nominees = Vec::from_iter(windows.map(|it| std::mem::take(&mut it.nominees)));
+        // A drain's rounds are closed several at a time, so the rows are not yet as each will find them.
+        let is_drain = pushes.iter().any(|push| push.tag.as_ref().is_some_and(|tag| tag.part.is_drain()));
         let salt_of = |id| self.tables.get(&id).map(|table| table.salt);
         let mut round = Round::with_salts(step, hosts, pushes, &self.catalog, salt_of);
         if let Some(window) = &mut round.window {
             let turn = step.unwrap_or_default();
             (window.elected, window.lag) = self.elect(&nominees, &round.rates, turn, window.stride);
+        }
+        if !is_drain && !round.is_exact {
+            round.echo = self.echo_of(&round);
         }
         round
     }
@@ -137,9 +147,10 @@ impl Shard {
         pushes.iter().for_each(|push| self.sums.mentions.count(&self.tables, push, entry_name));
         let moves = Moves::new(moves, &mut self.sums.mentions);
 
-        let Round { step, hosts, is_exact, rules, .. } = *round;
+        let Round { step, hosts, is_exact, rules, echo, .. } = *round;
         let (stride, trained_steps) = window.map_or((None, 1), |it| (Some(it.stride), it.trained_steps));
-        let terms = RoundTerms { step, hosts, is_exact, rules, stride, trained_steps };
+        let pushed_rows = watch::count_rows(&round.pushes);
+        let terms = RoundTerms { step, hosts, is_exact, rules, stride, trained_steps, pushed_rows, echo };
         let default_rate = |it: &SummedTable| (it.id, self.tables.at(it.place).spec.optimizer.lr());
         self.histories.note_round(terms, &round.rates, self.sums.mentions.tables().iter().map(default_rate));
         self.count_round(at, round.author());

@@ -14,10 +14,11 @@ use embank_wire::transfer::RoundHistory;
 use zerocopy::transmute;
 
 use crate::apply::histories::RoundTerms;
-use crate::apply::lease::{Calendar, RowUsage};
+use crate::apply::lease::{Calendar, RowUsage, UsageLayout};
 use crate::apply::mentions::SummedRow;
 use crate::apply::rates;
 use crate::apply::sums::Finisher;
+use crate::apply::watch::Sample;
 use crate::persist::copy_on_write::CopyOnWrite;
 use crate::table::{ApplyContext, RowBatch, ShardTable};
 use crate::windows::moves::Moves;
@@ -31,6 +32,8 @@ const LEAST_ROWS_IN_LANES: usize = 3;
 pub(crate) struct Stepper<'a> {
     rule: StepRule,
     history: &'a RoundHistory,
+    /// The rows whose steps are sketched, if any are.
+    sample: Option<Sample>,
 }
 
 /// All that a row's step and new usage follow from, besides the row, its sum and its rate.
@@ -53,10 +56,17 @@ impl<'a> Stepper<'a> {
                 (calendar, 1) => calendar.with_limit(table.retention.max_rows.is_some()),
                 (calendar, _) => calendar,
             };
+        let (layout, sample) = match (terms.rules, Sample::of(table, history, terms.pushed_rows)) {
+            (..5, _) => (UsageLayout::EARLIER, None),
+            (_, None) => (UsageLayout::PLAIN, None),
+            (_, sample) => (UsageLayout::SKETCHED, sample),
+        };
+        let calendar = calendar.with_layout(layout);
         let step = Step(history.next_step.0.wrapping_sub(1));
         Self {
             rule: StepRule { optimizer: table.spec.optimizer, step, is_exact: terms.is_exact, calendar },
             history,
+            sample,
         }
     }
 
@@ -189,7 +199,12 @@ impl Steps<'_, '_> {
         let may_wait = table.spec.storage == Storage::F32 && own_move.is_none();
         let slot = table.change(at, row, 1, self.guard, |header, floats| {
             planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return Rounding::Nearest);
-            let usage = RowUsage::of(header);
+            let mut usage = RowUsage::of(header);
+            if let Some(sample) = stepper.sample {
+                // The trainers have seen the steps of a row that has a move.
+                let sketch = own_move.is_none().then(|| sample.sketch(sum.id, floats, gradient));
+                usage = usage.with_sketch(sketch.unwrap_or_default());
+            }
             if may_wait {
                 let (i, waiting) = (self.waiting.count, &mut self.waiting);
                 waiting.steps.set(i, floats, stepper.rate(usage, sum));

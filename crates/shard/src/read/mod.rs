@@ -38,7 +38,8 @@ impl Shard {
         let may_be_pushed = |i| overlap.is_none_or(|it| it.reads.has(place + i));
         let is_forecast_broken = open.as_ref().is_some_and(|preview| preview.is_forecast_broken);
         let open = open.and_then(|preview| preview.open(self));
-        let (found, is_inexact) = self.find_rows(read, open, read.after > applied, may_be_pushed)?;
+        let (found, is_inexact, is_slack_suspended) =
+            self.find_rows(read, open, read.after > applied, may_be_pushed)?;
         Ok(Rows {
             id: read.id,
             position: self.applied,
@@ -52,6 +53,7 @@ impl Shard {
             window: self.hot_lists.asked_by(read).map(|lists| self.window_answer(lists)),
             ages: if read.kind == ReadKind::Ages { self.table_ages(listener) } else { Vec::new() },
             is_forecast_broken: is_forecast_broken || is_inexact,
+            is_slack_suspended,
         })
     }
 

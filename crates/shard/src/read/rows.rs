@@ -38,20 +38,20 @@ impl Shard {
     /// `has_pushed` says whether the reader is in that round, and `may_be_pushed` whether the row at some place may be in
     /// the next round's first parts.
     ///
-    /// Also returns whether a row of an exact table may lack that step.
+    /// Also returns whether a row of an exact table may lack that step, and whether any table's slack is suspended.
     pub(super) fn find_rows(
         &self,
         read: &Read,
         mut open: Option<OpenRows<'_>>,
         has_pushed: bool,
         may_be_pushed: impl Fn(usize) -> bool,
-    ) -> Result<(FoundRows, bool), Refusal> {
+    ) -> Result<(FoundRows, bool, bool), Refusal> {
         if read.rows.count() == 0 {
             return Ok(Default::default());
         }
         let tables = self.tables_of_runs(read)?;
         tables.iter().flatten().for_each(|table| table.prefetch());
-        let (mut numbers, mut is_inexact) = (0.., false);
+        let (mut numbers, mut is_inexact, mut is_suspended) = (0.., false, false);
         BUFFERS.with_borrow_mut(|(found, batch, decoded)| {
             let runs = read.rows.runs().zip(&tables).filter_map(|(run, &table)| Some((run, table?)));
             batch.for_reading(runs.flat_map(|(run, table)| run.ids().map(move |id| (table, id))));
@@ -66,6 +66,7 @@ impl Shard {
                         continue;
                     };
                     let reader = self.table_reader(table, read.kind, open.as_ref(), has_pushed);
+                    is_suspended |= reader.calendar.is_suspended();
                     for ((wanted, place), i) in rows.zip(run.place..).zip(&mut numbers) {
                         let stored = table.find(batch.at(i, wanted.id)).map(|(_, row)| row);
                         is_inexact |= reader.add(
@@ -79,7 +80,7 @@ impl Shard {
                     }
                 }
             }
-            Ok((found.finish(), is_inexact))
+            Ok((found.finish(), is_inexact, is_suspended))
         })
     }
 

@@ -10,8 +10,9 @@ use embank_rows::{RowId, TableId};
 use embank_wire::{Lag, Nominees, Rates, RowList, Step, Stride};
 
 use super::{moves, rule};
-use crate::apply::lease::RowUsage;
+use crate::apply::lease::{RowUsage, UsageLayout};
 use crate::apply::mentions::hash_of_row;
+use crate::apply::watch;
 use crate::shard::Shard;
 use crate::table::{RowBatch, ShardTable, fetch_headers};
 
@@ -27,7 +28,8 @@ struct TableRule<'a> {
     table: &'a ShardTable,
     reach: f32,
     threshold: f32,
-    allowed_lag: u64,
+    /// What each use is allowed, and what it has whatever the counts say.
+    lag: Lag,
 }
 
 /// A row whose past is needed, because it would be hot if it were new or because it is in the sample.
@@ -49,10 +51,10 @@ impl Shard {
         turn: Step,
         stride: Stride,
     ) -> (RowList, Lag) {
-        let (contenders, allowed) = self.contenders(nominees, rates, turn, stride);
+        let (contenders, Lag { mut expected, allowed }) = self.contenders(nominees, rates, turn, stride);
         let batches = contenders.chunks(RowBatch::BEST_IDS);
         let headers = batches.flat_map(|rows| fetch_headers(rows.iter().map(|it| (it.rule.table, it.id))));
-        let (mut hot, mut expected) = (Vec::new(), 0u64);
+        let mut hot = Vec::new();
         for (row, header) in contenders.iter().zip(headers) {
             let TableRule { table, reach, threshold, .. } = row.rule;
             let usage = match header {
@@ -61,7 +63,8 @@ impl Shard {
                 None if table.retention.has_admission() => continue,
                 None => RowUsage::default(),
             };
-            let (past, latest) = (usage.occurrences(), usage.in_window_before(turn, stride.into()));
+            let (past, latest) =
+                (usage.occurrences(), usage.in_window_before(turn, stride.into(), UsageLayout::PLAIN));
             let lag = rule::lag(row.occurrences, latest, past).saturating_mul(row.weight);
             match rule::heat(row.occurrences, past, reach, threshold) {
                 Some(heat) => hot.push((heat, row, lag)),
@@ -86,28 +89,28 @@ impl Shard {
     }
 
     /// Most nominees are too rare to be hot whatever their past, and so their rows need not be looked at. It also returns
-    /// the lag that all nominees' uses are allowed.
+    /// the sum of [`TableRule::lag`] over all nominees' uses.
     fn contenders(
         &self,
         nominees: &[Nominees],
         rates: &Rates,
         turn: Step,
         stride: Stride,
-    ) -> (Vec<Contender<'_>>, u64) {
+    ) -> (Vec<Contender<'_>>, Lag) {
         let votes = count_votes(nominees, self.config.hash_seed);
         let one_in = 1 << (votes.len() / SAMPLED_ROWS).max(1).ilog2();
-        let (mut last_table, mut allowed) = (None, 0u64);
+        let (mut last_table, mut lag) = (None, Lag::default());
         let contender = |(table_id, id, occurrences): Votes| {
             last_table.take_if(|&mut (last, _)| last != table_id);
             let rule =
                 last_table.get_or_insert_with(|| (table_id, self.rule_of(table_id, rates, stride))).1?;
-            allowed = allowed.saturating_add(rule.allowed_lag.saturating_mul(occurrences.into()));
+            lag = lag.plus(rule.lag.times(occurrences.into()));
             let weight = if id.salted(turn.0) & (one_in - 1) == 0 { one_in } else { 0 };
             let occurrences = occurrences as f32;
             let may_be_hot = rule::heat(occurrences, 0.0, rule.reach, rule.threshold).is_some();
             (may_be_hot || weight > 0).then_some(Contender { rule, id, occurrences, weight })
         };
-        (votes.into_iter().filter_map(contender).collect(), allowed)
+        (votes.into_iter().filter_map(contender).collect(), lag)
     }
 
     fn rule_of(&self, id: TableId, rates: &Rates, stride: Stride) -> Option<TableRule<'_>> {
@@ -115,11 +118,12 @@ impl Shard {
         let earlier = || Some(self.histories.get(id)?.rates.last()?.1);
         let rate = rates.get(id).or_else(earlier).unwrap_or(table.spec.optimizer.lr());
         let slack = self.catalog.table(id)?.staleness.slack;
+        let is_suspended = slack.is_none() && watch::is_suspended(self.histories.get(id)?);
         Some(TableRule {
             table,
             reach: rule::reach(rate, table.spec.dim),
             threshold: rule::threshold(stride, slack),
-            allowed_lag: rule::allowed_lag(slack),
+            lag: rule::lag_of_a_use(slack, is_suspended),
         })
     }
 }

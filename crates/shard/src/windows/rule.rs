@@ -21,6 +21,9 @@ const DAMPING: f32 = 1.0;
 /// The [`lag`] that a use may have on average, under the default slack. Independent draws stay below it, whatever their
 /// law, and Zipf's has a tenth of it at most. `journal/design/earned-stride.md` has the runs.
 const LAG_FOR_A_USE: f32 = 0.001;
+/// Gradients show harm that counts do not. So where a shard has suspended the slack, each use has this many times the
+/// lag that it is allowed, and a job leaves windows once a third of its shards have.
+const SUSPENDED_LAG: u64 = 3;
 /// What a row's uses miss of each other does less harm than what they miss of earlier windows, by about this factor.
 const WEIGHT_WITHIN_A_WINDOW: f32 = 1.0 / 16.0;
 
@@ -35,9 +38,10 @@ pub fn threshold(stride: Stride, slack: Option<f32>) -> f32 {
     HEAT_FOR_A_STEP * stride.steps() as f32 * tolerance(slack)
 }
 
-/// The [`lag`] that each use of a table's rows is allowed.
-pub fn allowed_lag(slack: Option<f32>) -> u64 {
-    (LAG_FOR_A_USE * tolerance(slack) * Lag::WHOLE_USE as f32) as u64
+/// The [`lag`] that each use of a table's rows is allowed, and what it has on top of that while the slack `is_suspended`.
+pub fn lag_of_a_use(slack: Option<f32>, is_suspended: bool) -> Lag {
+    let allowed = (LAG_FOR_A_USE * tolerance(slack) * Lag::WHOLE_USE as f32) as u64;
+    Lag { expected: if is_suspended { SUSPENDED_LAG * allowed } else { 0 }, allowed }
 }
 
 fn tolerance(slack: Option<f32>) -> f32 {

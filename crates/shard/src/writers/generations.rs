@@ -112,7 +112,8 @@ impl Shard {
                 if *renews_usage {
                     stats.usage_reset_at = self.applied;
                     self.histories.change(*id, |it| {
-                        (it.rounds_before_reset, it.peak_rate, it.rate_sum) = (it.rounds, 0.0, 0)
+                        (it.rounds_before_reset, it.peak_rate, it.rate_sum) = (it.rounds, 0.0, 0);
+                        it.watch = Default::default();
                     });
                 }
             }

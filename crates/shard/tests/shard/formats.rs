@@ -59,6 +59,7 @@ fn entries() -> Vec<LogEntry> {
     let history = RoundHistory {
         rounds_before_reset: 0,
         rate_sum: 0,
+        watch: Default::default(),
         rounds: 27,
         next_step: Step(28),
         hosts: 29,

@@ -135,6 +135,14 @@ impl Shard {
             unrepeatable.extend(rows.chunk_by(|a, b| a.table == b.table).map(|rows| rows[0].table));
         }
         unrepeatable.into_iter().for_each(|table| self.count_unrepeatable(lane, table));
+        if answer.is_slack_suspended {
+            for rows in question.destination.purpose.rows().chunk_by(|a, b| a.table == b.table) {
+                let known = &lane.tables[rows[0].table];
+                if !known.is_exact && known.table.info.staleness.slack.is_none() {
+                    lane.reports.counts(rows[0].table).rows_without_slack.add(rows.len() as u64);
+                }
+            }
+        }
         if matches!(question.kind, ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }) {
             self.expected.peeked = std::mem::take(&mut answer.peeked);
         }
