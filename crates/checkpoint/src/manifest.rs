@@ -618,4 +618,17 @@ mod tests {
             assert_eq!(serde_json::from_str::<SavedShard>(&text).unwrap().round_history(&table), own);
         }
     }
+
+    #[test]
+    fn a_shard_saves_one_watch_for_tables_that_share_it() {
+        let watch = SlackWatch { measured_from: 5, spread: 1.234_567_8e-5, ..SlackWatch::default() };
+        let own = [SlackWatch::default(), watch, watch, watch, SlackWatch::default()];
+        let (tables, mut shard) = (with_tables(5, Vec::new()).tables, SavedShard::default());
+        for (table, watch) in tables.iter().zip(own) {
+            shard.set_round_history(table, &RoundHistory { watch, ..Default::default() });
+        }
+        let read: SavedShard = serde_json::from_str(&serde_json::to_string(&shard).unwrap()).unwrap();
+        assert_eq!(read.watches.len(), 2);
+        assert_eq!(Vec::from_iter(tables.iter().map(|it| read.round_history(it).watch)), own);
+    }
 }

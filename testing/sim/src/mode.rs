@@ -91,6 +91,8 @@ pub enum Mode {
     Tentative,
     /// One of most modes that have a synchronous job, which enters and leaves windows. Its hot rows are held to a reference.
     Windows,
+    /// A job whose gradients come in moods. Faults strike while its shards measure that, and suspend the slack.
+    Moods,
 }
 
 impl Mode {
@@ -176,6 +178,12 @@ impl Mode {
             }
             Self::Archives => Self::ThreeCopies.draw(seed).with_third_holder(ThirdRole::Archive),
             Self::Windows => Self::draw_in_windows(seed),
+            Self::Moods => match (self.model(seed).draw(seed), mix(!seed) % 8) {
+                (plan, 0) => plan.with_moods().with_any_tier(),
+                (plan, 1) => plan.with_int16().with_moods(),
+                (plan, 2) => plan.with_large_rounds().with_moods(),
+                (plan, _) => plan.with_moods(),
+            },
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
             Self::LargeRounds => self.model(seed).draw(seed).with_large_rounds(),
@@ -225,6 +233,15 @@ impl Mode {
                 Self::Restarts,
                 Self::FreeRunning,
                 Self::TableChanges,
+            ],
+            Self::Moods => &[
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Admission,
+                Self::Objections,
+                Self::Restarts,
+                Self::FreeRunning,
+                Self::Repeatable,
             ],
             _ => return self,
         };
@@ -293,8 +310,9 @@ impl Mode {
         }
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
-        if plan.windows.is_some_and(|it| !it.skips_ramp) {
-            let steps = 500 * u64::from(plan.trainers(0));
+        let has_ramp = plan.windows.is_some_and(|it| !it.skips_ramp);
+        if has_ramp || plan.has_moods {
+            let steps = if has_ramp { 500 } else { 100 } * u64::from(plan.trainers(0));
             world.run_until(Duration::from_secs(600), |world| world.steps()[0] > steps);
         }
         match self.model(plan.seed) {

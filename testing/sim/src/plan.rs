@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::counting;
-use crate::windows::WindowPlan;
+use crate::windows::{WindowPlan, use_adagrad};
 
 /// How the workers train.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +95,8 @@ pub struct Plan {
     pub weights: Vec<TableSpec>,
     /// Whether their learning rate changes from step to step.
     pub varies_lr: bool,
+    /// Whether each row's gradients lean one way for some steps, so that shards suspend the default slack.
+    pub has_moods: bool,
     /// The format in which half of the solo caches of those tables send their rows.
     pub lossy_wire: Format,
     /// Whether each host's first trainer has a second thread, which looks rows up whatever the first is doing.
@@ -160,6 +162,7 @@ impl Plan {
             windows: None,
             first_step: 0,
             varies_lr: false,
+            has_moods: false,
             has_readers: false,
             most_ids: 5,
             call_timeout: Duration::from_secs(60),
@@ -367,6 +370,19 @@ impl Plan {
         if self.script.is_none() {
             self.replica.round_bytes = self.workers * pick(rng, &[800, 1600, 3200]);
         }
+        self
+    }
+
+    /// The same job with moods and the default slack. Its script is long enough for shards to reach a verdict.
+    pub(crate) fn with_moods(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(mix(self.seed ^ 0x300d));
+        self.weights.iter_mut().for_each(use_adagrad);
+        self.staleness = Staleness { write_bound: pick(rng, &[3, 8, 18]), ..Staleness::default() };
+        self.cache.max_read_delay = self.cache.max_read_delay.max(Duration::from_millis(20));
+        (self.has_moods, self.workers, self.most_ids) = (true, self.workers.min(3), 12);
+        (self.rows, self.script) = (40 * u64::from(self.settings.shards), self.script.map(|_| 240));
+        // At the slowest rate, a copy of so many rows would take minutes.
+        self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(8192);
         self
     }
 

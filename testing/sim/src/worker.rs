@@ -204,6 +204,7 @@ impl Worker {
         self.readers.clear();
         for (_, stats) in self.attempt.stats() {
             env.count("rows peeked", stats.rows_peeked);
+            env.count("rows without slack", stats.rows_without_slack);
             env.count("rows pushed early", stats.pushed_early);
             env.count("rows evicted", stats.evictions);
             env.count("foreign writes noticed", stats.foreign_writes);

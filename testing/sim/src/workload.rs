@@ -64,6 +64,7 @@ pub(crate) struct Workload {
     most_ids: usize,
     training: Training,
     may_flush: bool,
+    has_moods: bool,
     objections: Objections,
     /// This trainer's number among all of the job's, and how many those are.
     place: (u64, u64),
@@ -90,6 +91,7 @@ impl Workload {
             most_ids: plan.most_ids,
             training: plan.training,
             may_flush: plan.script.is_none() || plan.training != Training::Synchronous,
+            has_moods: plan.has_moods,
             objections: plan.objections,
             place: (trainers_of(worker) + u64::from(rank), trainers_of(plan.workers)),
             iteration: 0,
@@ -184,13 +186,17 @@ impl Workload {
         (0..self.tables).filter_map(draw).collect()
     }
 
-    /// On the counting table -1 in the worker's own column, and otherwise noise.
+    /// On the counting table -1 in the worker's own column, and otherwise noise and any mood.
     pub fn gradients(&self, step: u64, spec: &TableSpec, column: Option<usize>, batch: &Batch) -> Vec<f32> {
         let rng = &mut self.rng(step, 2 + spec.dim as u64);
+        let mood = |at: usize| {
+            let bits = mix(batch.distinct()[at / spec.dim].0 ^ mix(self.iteration / 16)) >> (at % spec.dim);
+            if self.has_moods { (bits & 1) as f32 * 0.6 - 0.3 } else { -0.0 }
+        };
         let cell = |at| match column {
             Some(own) if at % spec.dim == own => -1.0,
             Some(_) => 0.0,
-            None => rng.random_range(-1.0..1.0),
+            None => rng.random_range(-1.0..1.0) + mood(at),
         };
         (0..batch.distinct().len() * spec.dim).map(cell).collect()
     }

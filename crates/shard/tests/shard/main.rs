@@ -14,6 +14,7 @@ mod retention;
 mod rounds;
 mod scans;
 mod tier;
+mod watch;
 mod windows;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};

@@ -506,6 +506,7 @@ fn a_round_and_a_header_in_windows_keep_their_bytes() {
     job.end_window(1, &[], [moving(7, 3, &[1.0, 2.0, 4.0]), nominating(&[(TABLE, 6, 9)])]);
     let Some(LogEntry::Round(mut round)) = job.logged.log.pop() else { panic!("it is a round") };
     (round.pushes, round.window.as_mut().unwrap().is_too_large) = (Vec::new(), true);
+    round.rules = 4;
     let header = job.logged.shard.next_block(&mut job.logged.shard.scan(), 0).unwrap();
     let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     let written = [hex(&LogEntry::Round(round).encode()), hex(&header)];

@@ -9,3 +9,4 @@ mod plan;
 pub(crate) use all_reduce::AllReduces;
 pub(crate) use hot_steps::HotRecord;
 pub use plan::WindowPlan;
+pub(crate) use plan::use_adagrad;

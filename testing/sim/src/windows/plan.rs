@@ -92,7 +92,7 @@ impl Plan {
     }
 }
 
-fn use_adagrad(spec: &mut TableSpec) {
+pub(crate) fn use_adagrad(spec: &mut TableSpec) {
     let (lr, eps, weight_decay) = (0.05, 1e-10, 0.0);
     spec.optimizer = match spec.optimizer {
         Optimizer::Adagrad { .. } => Optimizer::Adagrad { lr, eps, initial_accumulator: 0.0, weight_decay },

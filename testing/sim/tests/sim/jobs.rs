@@ -69,6 +69,13 @@ fn tentative_steps_give_the_bits_of_plain_ones_through_any_fault() {
 }
 
 #[test]
+fn shards_suspend_the_slack_in_the_same_step_through_any_fault() {
+    let counters = run_seeds(Mode::Moods, 28);
+    assert!(counters["runs compared with a calm one to the end"] > 10);
+    assert!(counters["rows without slack"] > 20_000);
+}
+
+#[test]
 fn weight_decay_and_ftrl_are_as_exact_and_repeatable_as_other_training() {
     let counters = run_seeds(Mode::Penalties, 200);
     assert!(counters["runs compared with a calm one to the end"] > 50);
