@@ -40,3 +40,8 @@ For windows, format 10 adds a table's `stride`, a round's moves, elected rows an
 Rounds of earlier releases add nothing to that sum, since each copy replays a different part of them.
 
 Logs up to format 9 may have pushes of `Contents::Excess`, with the rows that did not fit in a round. They are still replayed, but no host sends them.
+
+## What format 11 added
+
+Format 11 adds [a round's echo and each table's watch](tagged-visits.md), which a checkpoint's manifest keeps for each shard. A row's header now has a sketch of its last step in the top 8 of the 28 bits that numbered that step.
+Rounds of rules 4 or lower still write and read all 28. In an older row those bits are zero until a job has taken a million steps, and after that they only add a little noise to one measurement.

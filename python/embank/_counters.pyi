@@ -23,6 +23,9 @@ class Counters:
     """Requested rows whose cached copy the shard found unchanged."""
     rows_peeked: int
     """Urgent rows that were requested between two steps, while the trainers waited."""
+    rows_without_slack: int
+    """Requested rows whose shard had suspended the default slack, because gradients showed that it harms the
+    model."""
     updates_accepted: int
     """Updates that were accepted: one for each distinct row of a trainer's step."""
     updates_acknowledged: int
