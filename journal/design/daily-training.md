@@ -97,8 +97,47 @@ With two parts, 6 kills and 8 pauses of a reader, and two pinners at once, 16,51
 After the fixes, six runs had up to six kills each, aimed at steps, saves, versions and the opening of a day, with 1 to 3 ranks and changing batches. A roll-back trained every sample once, and skipping ahead trained none twice. So did a kill in windows of 4 steps, with one rank in place of two afterwards.
 Tied tables with different paddings, ids out of range, bfloat16, GRUs and weight norms scored as in training. Gzip and Parquet that were cut short, and bad lines, were refused by name.
 
-**What is left.** Text that is cut inside its last cell looks whole until it grows. Any string is an id, also one that a spreadsheet has made `1.2E+71`. Lazy modules must be run once before `load_version`.
-A day that was replaced by one of the very same size counted as trained, so the example now also keeps a checksum of each file's first and last 16 KiB. An edit in between is a known issue. Times of modification would refuse a day that was merely downloaded again, and whole checksums would have every restart read all finished days.
-A test on a mock of S3 shows another known issue: a prune that has listed the folder before a pin appears, and deletes after the pin's second check, leaves a pin on no version. Readers then report that they are stale, until another pin. A second look by the prune only narrows that gap. To close it, a prune would have to announce in a file what it will delete before it looks for pins, which was not built.
+**What is left.** Any string is an id, also one that a spreadsheet has made `1.2E+71`. Lazy modules must be run once before `load_version`.
+It also left three wrong answers, which the last sections tell of.
 
 **Not tried:** S3, damaged pinned files, and a GPU.
+
+## A day that was edited
+
+A day that was replaced by one of the very same size counted as trained. A checksum of each file's first and last 16 KiB came next, and missed an edit in between.
+
+| Option | Verdict |
+|---|---|
+| Compare the times of modification | It refuses a day that was merely downloaded again, and `rsync -t` sets that time back |
+| Compare whole checksums at each restart | A restart would read all finished days |
+| Keep a whole checksum, and read again only if a file's time of modification or of change differs | Kept. No program can set the second back. After a copy the days are read once more, and the next save has the new times |
+
+All ranks read a day's blocks side by side, since rank 0 alone would take about as long over a large day as training does. A write in the same tick of the clock would not change the times, so the reading waits for that tick to end.
+A day of an earlier save is compared by its size and ends once, and gets a whole checksum then. An edit from before that moment is missed.
+
+## Text that was cut inside its last cell
+
+Such a file has all its columns, so its last sample trained a wrong id. A complete file without a last line break has the very same form.
+
+| Option | Verdict |
+|---|---|
+| Warn, or leave the last line out | One kind of file still gives a wrong result |
+| Accept a last id that is as long as the others | An empty last cell proves nothing, and many of Criteo's are empty. A writer that omits the break would be refused on some days only |
+| Accept gzip, which has a checksum of its own | Text that was cut and then packed has a sound one |
+| Refuse, and give the command that adds the break | Kept. It refuses sound files that 0.4 read |
+
+The day that a save has open is exempt, since a break would now change it. A file that was cut exactly at a line's end still looks whole, until it grows.
+
+## A pin amid a prune
+
+A prune that had listed the folder before a pin appeared, and deleted after the pin's second check, left a pin on no version. The earlier pin had gone by then too.
+
+| Option | Verdict |
+|---|---|
+| The prune looks once more before it deletes | That only narrows the gap |
+| It deletes, looks, and puts the manifest back, as for held checkpoints | A kill in between loses a version whose pin has succeeded |
+| A lasting mark, below which nothing can be pinned | A version could not be pinned again right after `--clear` |
+| Each side writes a file, and then looks for the other's | Kept. A prune that drops a version takes a write, a listing and a removal more |
+
+The notice of a prune that was killed stays until its versions have gone, and they cannot be pinned meanwhile. Readers may see a refused pin for a moment.
+After a failed publication a prune goes on even if the store takes no notice, or a full store would stay full. A pin that such a store does take in that moment is not safe.

@@ -86,9 +86,9 @@ They mixed wrong guesses, empty inputs, unused, tied and frozen tables, edits of
 **The stacks held.** The node that tables have shared since before 0.4.0 had two faults, which are mended. A pass through it reaches the weights of unused tables too.
 
 - A hook from `register_post_accumulate_grad_hook` ran in such a pass. One that halves `.grad` halved it twice, without a word. It now runs only after a gradient has come.
-- `register_multi_grad_hook` never fired, since it waited for a call that we held back. It now gets that call. So it may also fire with nothing but `None`, where PyTorch would not fire it.
+- `register_multi_grad_hook` never fired, since it waited for a call that we held back. It now gets that call.
 
-A hook on a weight's `AccumulateGrad` node itself still runs in such a pass.
+That left [two more](#hooks-of-a-table-that-a-pass-does-not-use).
 
 | Check | Result |
 |---|---|
@@ -101,3 +101,18 @@ The twins' seed 7161 differs by 1.02e-4, against a limit of 1e-4. That is roundi
 Plain PyTorch, started one unit in the last place away from itself, drifts by 0.9e-4 to 5e-4 in six of eight draws.
 
 Not tried: a GPU, Inductor, torchft, and expiry or a lost server with stacks in particular.
+
+## Hooks of a table that a pass does not use
+
+Hooks on a weight's `AccumulateGrad` node ran in such a pass, as in 0.4.0. A multi-grad hook could fire with nothing but `None`, which the fix above had brought in. Autograd decides what a pass reaches by nodes, and not by their outputs.
+
+| Option | Verdict |
+|---|---|
+| A node for each table | Exact, but it gives the shared gradient up. Not built |
+| A node of its own for a table that has hooks | It misses those that are registered after `forward`, as all hooks on outputs are. Not built |
+| Wrap the program's functions, so that they pass over a call with no gradient | Kept, in `tensors/_unused.py` |
+
+The shared node wraps a weight's node hooks only when it has no gradient for that weight. That costs 17 µs for each unused table: 1,196 against 979 µs of the thread's CPU for a backward pass with 13 of 26 in use, as medians of 300 in turn. A pass that uses all pays 1 µs.
+PyTorch's multi-grad hook has to hear of every call, so the function that it keeps in its closure is wrapped instead. That relies on a private name, which a test pins.
+
+Hooks in C++, and those on an output's `grad_fn`, which is the shared node, still run. The private `_will_engine_execute_node` still counts an unused table.

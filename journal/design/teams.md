@@ -42,6 +42,23 @@ A table that an import or a roll-back is still filling counts too, or a team cou
 `warm_start` is a restore that keeps the live table's settings. Without the optimizer's state, the servers cut each row down to its values as they load it, so no row passes through a trainer.
 The table takes the saved table's initialiser, since ids without a row must give what they gave production. Sharing rows between the two tables was not tried.
 
+Production may delete the save during the copy. So the fork takes a reader's hold if it may write in that folder, and otherwise starts again from the latest save, up to 20 times.
+A fork that may only read, and copies for longer than production keeps a save, still raises `FileMissing`. Production must then keep more.
+
+Another `num_embeddings` was accepted at first, since rows go by their ids. But a model that hashes its ids modulo that number then gets other ids' rows, with no error, and plain PyTorch refuses such a load.
+A vocabulary that has grown looks the same, so the caller names those tables in `resized`. A table that was made without that number is not compared.
+
+## What the metrics call a job
+
+A coordinator's page needs no token, and showed every namespace's jobs, in `embank_job_*` and in the name of the host that expiry waits for.
+
+| Option | Why not |
+|---|---|
+| A token for the page | It is plain HTTP, so the token would travel in the clear |
+| Leave the jobs out | The operator's dashboards need a line for each |
+| A plain hash of the name | It confirms a guess |
+| **A hash under the map's secret, once the cluster has had namespaces** | Chosen. A coordinator logs each job's code, and `top` and `status` have the names. Other clusters' pages stay as they were |
+
 ## A folder of saves belongs to one namespace
 
 A trainer deletes old saves itself, so the servers' check of a team's folders never saw that. The resume before it did harm too, without any save, since it took the team for production's successor on the same cluster.
@@ -87,8 +104,8 @@ Somebody who had not written it used real clusters as a team would, mistakes inc
 | Under activation checkpointing, a module's path is not its key in the save, so no table was paired | Tables go by the state dict's keys |
 | A token that owns `/` loaded a whole checkpoint, and was then denied the new history | A team's restore starts none |
 | A team that resumed from production's folder and saved there, with `tables_url` in its own, deleted production's save | [A folder belongs to one namespace](#a-folder-of-saves-belongs-to-one-namespace) |
-| A coordinator's metrics name every namespace's jobs | Documented. The operator's dashboards need them |
-| `warm_start` raised `FileMissing` in 3 of 25 calls beside a production that saved without pause | Documented. Nothing had changed, and it takes no hold since it may not write there |
+| A coordinator's metrics name every namespace's jobs | [They have codes](#what-the-metrics-call-a-job) |
+| `warm_start` raised `FileMissing` in 3 of 25 calls beside a production that saved without pause | [It holds the rows, or takes the next save](#forks) |
 
 These held:
 
