@@ -198,7 +198,7 @@ hooks: .venv/test.installed .venv/hooks.installed ## Have git run the quick chec
 
 .PHONY: test-cuda bench-cuda
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
-	scripts/test-on-gpu tests
+	scripts/test-on-gpu tests nccl
 
 bench-cuda: setup ## Time models on a GPU, against tables in its memory
 	scripts/test-on-gpu timings

@@ -12,6 +12,7 @@ from unittest import mock
 import numpy as np
 import torch
 import torch.distributed as dist
+from ranks import own_device
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
@@ -34,7 +35,7 @@ class Clicks(nn.Module):
         self.top = nn.Linear(sum(WIDTHS.values()), 1)
 
     def forward(self, batch):
-        ids, targets = batch
+        ids, targets = (it.to(self.top.bias.device) for it in batch)
         rows = torch.cat([self.users(ids[:, 0]), self.items(ids[:, 1])], 1)
         return (self.top(rows).squeeze(1) - targets).square().mean()
 
@@ -72,9 +73,10 @@ class Run:
             return embank.torch.Embedding(client.table(f"{self.name}-{table}", dim, **settings))
 
         self.client, self.rank, self.name = client, dist.get_rank(), name or on_all_ranks(uuid.uuid4().hex)
-        self.model, self.options = Clicks(make_rows), {"skip_ramp": True} | options
+        self.model, self.options = Clicks(make_rows).to(own_device()), {"skip_ramp": True} | options
         if fsdp and client:
-            self.parallel = fully_shard(self.model, mesh=init_device_mesh("cpu", (dist.get_world_size(),)))
+            mesh = init_device_mesh(own_device().type, (dist.get_world_size(),))
+            self.parallel = fully_shard(self.model, mesh=mesh)
         else:
             self.parallel = nn.parallel.DistributedDataParallel(self.model)
         self.dense = torch.optim.SGD(self.model.top.parameters(), 0.002)
@@ -116,8 +118,9 @@ class Run:
         """Both tables' side by side, after a drain."""
         self.drain()
         dist.barrier()
+        ids = torch.arange(ROWS, device=own_device())
         with torch.no_grad():
-            return torch.cat([it(torch.arange(ROWS)) for it in (self.model.users, self.model.items)], 1)
+            return torch.cat([it(ids) for it in (self.model.users, self.model.items)], 1).cpu()
 
     def spans(self):
         """The strides without repeats, such as `[0, 4, 0]` for a job that has entered and left."""

@@ -61,17 +61,33 @@ def _as_if_spawned(rank, environment, _outputs, calls):
     function(rank, *args)
 
 
-def on_ranks(ranks, function, table, folder):
-    """Runs `function(table, rank)` in new processes, and returns what each returned."""
-    spawn(_run_rank, (ranks, function, table, folder), nprocs=ranks)
+def on_ranks(ranks, function, table, folder, *, may_use_nccl=False):
+    """Runs `function(table, rank)` in new processes, and returns what each returned.
+
+    If they `may_use_nccl`, they do so under `make test-cuda`.
+    """
+    backend = "nccl" if may_use_nccl and os.environ.get("TEST_DEVICE") == "cuda" else "gloo"
+    spawn(_run_rank, (ranks, function, table, folder, backend), nprocs=ranks)
     (folder / "store").unlink(missing_ok=True)
     return [torch.load(folder / f"result-{rank}") for rank in range(ranks)]
 
 
-def _run_rank(rank, ranks, function, table, folder):
+def own_device():
+    return torch.device("cuda" if dist.get_backend() == "nccl" else "cpu")
+
+
+def _take_a_gpu(rank, ranks):
+    if torch.cuda.device_count() < ranks:  # NCCL gives two ranks one GPU only if they pass for two machines.
+        os.environ.update(NCCL_HOSTID=f"rank-{rank}", NCCL_SOCKET_IFNAME="lo", NCCL_IB_DISABLE="1")
+    torch.cuda.set_device(rank % torch.cuda.device_count())
+
+
+def _run_rank(rank, ranks, function, table, folder, backend):
     torch.set_num_threads(1)
     allow_fsdp_on_cpu()
-    dist.init_process_group("gloo", f"file://{folder / 'store'}", rank=rank, world_size=ranks)
+    if backend == "nccl":
+        _take_a_gpu(rank, ranks)
+    dist.init_process_group(backend, f"file://{folder / 'store'}", rank=rank, world_size=ranks)
     with table.client:
         torch.save(function(table, rank), folder / f"result-{rank}")
     dist.barrier()

@@ -26,7 +26,7 @@ ADAGRAD = {"rule": embank.RowwiseAdagrad(0.05), "staleness": embank.Staleness(st
 
 @pytest.fixture
 def ranks(shared_client, tmp_path):
-    return lambda count, script: on_ranks(count, script, shared_client.table("unused", 1), tmp_path)
+    return partial(on_ranks, table=shared_client.table("unused", 1), folder=tmp_path)
 
 
 def state_of(run):
@@ -102,9 +102,9 @@ def save_and_resume(folder, table, _rank):
     assert torch.equal(*found)
 
 
-@pytest.mark.parametrize("device", ["cpu", "gpu"])
-def test_a_resumed_job_has_the_bits_of_one_that_saved_and_went_on(ranks, tmp_path, device):
-    ranks(4, partial(save_and_resume, tmp_path / device))
+@pytest.mark.parametrize("path", ["cpu", pytest.param("gpu", marks=pytest.mark.on_nccl)])
+def test_a_resumed_job_has_the_bits_of_one_that_saved_and_went_on(ranks, tmp_path, path):
+    ranks(4, partial(save_and_resume, tmp_path / path), may_use_nccl=True)
 
 
 def stop_in_windows(folder, drain, table, _rank):

@@ -7,7 +7,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from in_windows import ROWS, STRIDE, Run, assert_same_rows, batch, connect
-from ranks import on_ranks
+from ranks import on_ranks, own_device
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
 from torch.distributed.algorithms.join import Join
@@ -94,7 +94,7 @@ def accumulate_without_saying_so(run):
 
 @loop(OUT, IN)
 def overflow_under_a_scaler(run):
-    scaler = torch.amp.GradScaler("cpu")
+    scaler = torch.amp.GradScaler(own_device().type)
     for number, it in enumerate(run.batches(30)):
         scaler.scale(run.parallel(it) * (torch.inf if (number, run.rank) == (14, 1) else 1)).backward()
         scaler.step(run.sparse)
@@ -202,7 +202,7 @@ def run_out_of_data_under_join(run):
 def check_loop(name, table, _rank):
     (function, spans, why, rtol, options), plain = LOOPS[name], Run(None)
     function(plain)
-    for as_gpu in False, True:
+    for as_gpu in (False, True) if own_device().type == "cpu" else (False,):
         with connect(table.client.address, as_gpu=as_gpu) as client:
             function(run := Run(client, **options))
             stats = run.sparse.job.stats()
@@ -211,6 +211,7 @@ def check_loop(name, table, _rank):
             assert_same_rows(run.rows(), plain.rows(), rtol)
 
 
+@pytest.mark.on_nccl
 @pytest.mark.parametrize("name", LOOPS)
 def test_a_loop_gives_the_rows_the_gradients_that_pytorch_does(shared_client, tmp_path, name):
-    on_ranks(3, partial(check_loop, name), shared_client.table("unused", 1), tmp_path)
+    on_ranks(3, partial(check_loop, name), shared_client.table("unused", 1), tmp_path, may_use_nccl=True)
