@@ -3,6 +3,7 @@
 import json
 import socket
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from traces.shows import Shows
 import embank
 from embank.workloads import Stream
 from harness import Cluster, embank_command, free_port, run_embank, wait_until
+from harness.process import PATIENCE_S
 from known_issues import expect, known_issue
 
 SMALL = "--servers 2 --workers 3 --batch 64 --dim 8 --heldout 1k"
@@ -294,6 +296,12 @@ def test_the_torch_rpc_peer_learns_in_each_wire_format_and_sends_little_else(wir
     # A row's id goes in twice: to ask for it, and with its gradient.
     assert 0.99 < traffic["inward"] / (rows * (row_bytes + 16)) < 1.2
     assert 0.95 < traffic["outward"] / (rows * row_bytes) < 1.2
+
+
+def test_a_server_of_the_torch_rpc_peer_ends_with_its_parent_before_any_worker_has_come():
+    command = [sys.executable, "-m", "embank_bench.torch_rpc", "server", f"127.0.0.1:{free_port()}/1/1", "0"]
+    done = subprocess.run(command, input="", capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done.stderr
 
 
 def test_embank_refuses_the_wire_format_that_only_the_peer_has():

@@ -85,12 +85,19 @@ def _join(address: str, *, server: int | None = None, worker: int = 0) -> int:
     return int(servers)
 
 
+def _end_with_parent() -> None:
+    sys.stdin.read()
+    os._exit(0)
+
+
 def main(role: str, address: str, index: str = "0") -> None:
     """Runs as ``server ADDRESS INDEX`` until standard input ends, or as ``worker COLLECTOR``."""
     if role == "server":
         print("ready", address, flush=True)
+        # Joining waits for all workers, and the parent may die first.
+        (parent := threading.Thread(target=_end_with_parent, daemon=True)).start()
         _join(address, server=int(index))
-        sys.stdin.read()
+        parent.join()
     else:
         _native.run_worker(address, Transport)
     # A graceful shutdown would wait for every process in the group.
