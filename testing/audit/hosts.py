@@ -146,7 +146,11 @@ class Process:
         assert self._child is None
         with self.log.open("ab") as log:
             command, self._earlier_log_bytes = [*self._command, *self.more_flags], log.tell()
-            self._child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            # In the session of the shell that began the run, a paused process would get SIGHUP when that
+            # shell ends. Only in a sandbox is a process of another session sure to end with the run.
+            self._child = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=os.getpid() == 1
+            )
 
     def is_ready(self) -> bool:
         """Whether it has said so in this life."""
