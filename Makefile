@@ -213,6 +213,20 @@ test-old-torch: setup ## Run the PyTorch tests, the twins and the documents' cod
 	PYTHONPATH=$(CURDIR)/python:$(CURDIR)/benchmarks/python $(OLD_TORCH)/bin/python -m pytest -n $(TEST_JOBS) \
 		--dist worksteal tests/pytorch tests/twin tests/test_wheel.py --ignore tests/pytorch/with_torchrec -k 'not planted' $(ARGS)
 
+# FROM is a commit. If you have a built checkout of it, name that as EARLIER. The default is release 0.4.
+FROM ?= 6778d184
+EARLIER ?= $(CURDIR)/.tools/embank-$(FROM)
+.PHONY: test-upgrade
+test-upgrade: setup test-tools | $(EARLIER) ## Upgrade a running cluster of the last release, and run that release's documented programs
+	EARLIER=$(EARLIER) $(PY) -m pytest -n $(TIMED_JOBS) --dist worksteal tests/upgrade/check_*.py $(ARGS)
+
+$(CURDIR)/.tools/embank-%: | .venv/setup.installed
+	rm -rf $@.new && mkdir -p $@.new
+	git archive $* | tar -x -C $@.new
+	cd $@.new && $(PY) -m maturin build --quiet --profile dev --compatibility linux --out wheel
+	$(PY) -m zipfile -e $@.new/wheel/*.whl $@.new/python
+	rm -rf $@.new/target && mv $@.new $@
+
 .PHONY: test-ray
 test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real Ray, each through a shared cache
 	$(PY) -m pip install --quiet --upgrade --target .tools/ray ray

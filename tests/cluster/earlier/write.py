@@ -243,34 +243,40 @@ def save_roll_back_and_publish(state: dict[str, Any], out: Path, scratch: Path) 
     embank.torch.publish(out / "versions", state["model"])
 
 
-def write(out: Path, scratch: Path) -> None:
+def use_everything(client: embank.Client, out: Path, scratch: Path) -> None:
+    """The servers' folders must be in `out / "cluster"`."""
+
     def save(*, is_delta: bool) -> None:
         client.checkpoint(out / "checkpoints")
         for dtype in DTYPES:
             folder = out / "exports" / dtype
             client.export("adam", folder, dtype=dtype, since=folder if is_delta else None)
 
+    for name, settings in TABLES.items():
+        client.table(name, DIM, **settings)
+    train(client.address, "first", hosts=2)
+    if HAS_FORMAT_8:
+        take_step(state := new_job(client), IDS[:30])
+    push_rows_into_extents(client, out / "cluster")
+    save(is_delta=False)
+    for wire in "f32", "int8", "compact":
+        train(client.address, f"solo-{wire}", hosts=1, wire=wire)
+    train(client.address, "free", hosts=2, synchronous=False)
+    remove_rows(client)
+    load_a_state_dict(client.address)
+    train(client.address, "last", hosts=2, wire="compact")
+    if HAS_FORMAT_8:
+        save_roll_back_and_publish(state, out, scratch)
+    save(is_delta=True)
+    if HAS_FORMAT_8:
+        fill_beyond_memory(client)
+    for hosts in 1, 2:
+        train_wide_tables(client.address, hosts)
+
+
+def write(out: Path, scratch: Path) -> None:
     with cluster_until_killed(out / "cluster", *LITTLE_MEMORY * HAS_FORMAT_8) as client:
-        for name, settings in TABLES.items():
-            client.table(name, DIM, **settings)
-        train(client.address, "first", hosts=2)
-        if HAS_FORMAT_8:
-            take_step(state := new_job(client), IDS[:30])
-        push_rows_into_extents(client, out / "cluster")
-        save(is_delta=False)
-        for wire in "f32", "int8", "compact":
-            train(client.address, f"solo-{wire}", hosts=1, wire=wire)
-        train(client.address, "free", hosts=2, synchronous=False)
-        remove_rows(client)
-        load_a_state_dict(client.address)
-        train(client.address, "last", hosts=2, wire="compact")
-        if HAS_FORMAT_8:
-            save_roll_back_and_publish(state, out, scratch)
-        save(is_delta=True)
-        if HAS_FORMAT_8:
-            fill_beyond_memory(client)
-        for hosts in 1, 2:
-            train_wide_tables(client.address, hosts)
+        use_everything(client, out, scratch)
         served = {name: client.table(name).read(IDS)[0] for name in NAMES}
 
     expected = {dtype: observe_export(out / "exports" / dtype) for dtype in DTYPES}
