@@ -4,6 +4,7 @@ import subprocess
 import sys
 from datetime import timedelta
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -84,3 +85,14 @@ def test_a_slow_host_is_missing_after_the_host_timeout_and_can_catch_up(shared_c
 
 def test_a_group_outwaits_a_client_with_a_long_timeout():
     assert _new_group(dist.HashStore(), 0, 1, is_nccl=False).options._timeout > timedelta(days=7)
+
+
+def test_so_does_one_of_nccl_whose_watchdog_would_end_the_process(monkeypatch):
+    class Nccl:
+        Options = dist.ProcessGroupNCCL.Options if dist.is_nccl_available() else SimpleNamespace
+
+        def __init__(self, _store, _rank, _size, options):
+            self.options = options
+
+    monkeypatch.setattr(dist, "ProcessGroupNCCL", Nccl, raising=False)
+    assert _new_group(dist.HashStore(), 0, 1, is_nccl=True).options._timeout > timedelta(days=7)

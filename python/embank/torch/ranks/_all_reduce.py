@@ -203,7 +203,9 @@ class AllReduce:
 def _new_group(store: Any, rank: int, size: int, is_nccl: bool) -> Any:
     if is_nccl:
         nccl: Any = dist.ProcessGroupNCCL
-        return nccl(store, rank, size, nccl.Options())
+        options = nccl.Options()
+        options._timeout = _NO_TIMEOUT
+        return nccl(store, rank, size, options)
     group: Any = dist.ProcessGroupGloo(store, rank, size, dist.default_pg_timeout)
     group._set_default_timeout(_NO_TIMEOUT)
     return group
