@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import numpy as np
@@ -235,6 +235,30 @@ def test_the_drain_that_enters_windows_may_outlast_the_timeout_while_it_gets_fur
         )
         assert team.each(train) == [(STRIDE, True)] * 2
         team.each(Trainer.drain)
+
+
+def test_a_step_that_finds_the_job_ended_by_a_full_server_counts_the_lost_updates(tmp_path):
+    def train(trainer):
+        table, batches = trainer.job.tables[0], np.arange(400 * 4000).reshape(400, 2, -1)[:, trainer.rank]
+        for ahead in range(1, 2 * STRIDE):
+            table.prefetch(batches[ahead], ahead)
+        for ids, announced in zip(batches, batches[2 * STRIDE :], strict=False):
+            table.lookup(ids)
+            table.prefetch(announced, 2 * STRIDE)
+            trainer.job.step([(table, ids, np.ones((len(ids), table.dim), np.float32))])
+
+    def connect():
+        stack.enter_context(suppress(embank.UpdatesLost))
+        return stack.enter_context(embank.connect(cluster.address))
+
+    flags = ["--memory", "4MiB", "--min-in-memory", 1]
+    with Cluster(tmp_path, 1, 4, server_flags=flags) as cluster, ExitStack() as stack:
+        team = Team(connect, "t", [1, 1])
+        with pytest.raises(embank.Error) as raised:
+            team.each(train)
+        stride = team.job.stats().stride
+    assert (stride, raised.type) == (STRIDE, embank.UpdatesLost)
+    assert isinstance(raised.value.reason, embank.Full) and raised.value.refused > 0
 
 
 def test_an_announcement_that_is_repeated_as_after_a_signal_changes_no_bit(connect, name):

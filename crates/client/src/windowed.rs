@@ -166,8 +166,8 @@ impl Windowed {
                 Ok(Answer::Done)
             }
             _ if is_accepted => Ok(Answer::Done),
-            // A question that finds the agent gone leaves it to the hand-over to count the updates in doubt.
-            Err(Error::Refused(Cause::AgentLost { .. })) => {
+            // A question that finds the agent gone or the job over leaves it to the hand-over to count the lost updates.
+            Err(Error::Refused(Cause::AgentLost { .. } | Cause::JobEnded { .. })) => {
                 self.cache.call(&Operation::Step(objection, None, None), operands, timeout)
             }
             Err(error) => Err(error),
