@@ -206,10 +206,13 @@ bench-cuda: setup ## Time models on a GPU, against tables in its memory
 # The default is the oldest that pyproject.toml allows. It takes about 6 GB. test_wheel.py runs the documents.
 TORCH ?= 2.6.0
 OLD_TORCH := $(CURDIR)/.tools/torch-$(TORCH)
+# PyTorch 2.6 is too old for torchft, and its ONNX exporter fails with later versions of two packages.
+OLD_TORCH_EDIT := $(if $(filter 2.6.%,$(TORCH)),s/^torchft.*/protobuf<7/; s/^onnxscript$$/&<0.3/)
 .PHONY: test-old-torch
 test-old-torch: setup ## Run the PyTorch tests, the twins and the documents' code on the version TORCH
 	$(PYTHON) -m venv $(OLD_TORCH)
-	$(OLD_TORCH)/bin/python -m pip install --quiet torch==$(TORCH) -r requirements/setup.txt -r requirements/test.txt
+	sed '$(OLD_TORCH_EDIT)' requirements/test.txt > $(OLD_TORCH)/requirements.txt
+	$(OLD_TORCH)/bin/python -m pip install --quiet torch==$(TORCH) -r requirements/setup.txt -r $(OLD_TORCH)/requirements.txt
 	PYTHONPATH=$(CURDIR)/python:$(CURDIR)/benchmarks/python $(OLD_TORCH)/bin/python -m pytest -n $(TEST_JOBS) \
 		--dist worksteal tests/pytorch tests/twin tests/test_wheel.py --ignore tests/pytorch/with_torchrec -k 'not planted' $(ARGS)
 
