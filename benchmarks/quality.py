@@ -17,14 +17,15 @@ from pathlib import Path
 
 import numpy as np
 from runner import ROOT, Options, bench, load, print_table, save, spread
-from traces import news, rides, search, sessions, shows, tutor
+from traces import baskets, news, rides, search, sessions, shows, tutor
 
 import embank
 
 MAX_MEAN, MAX_UPPER_LIMIT = 0.0005, 0.001
 # Student's t for a one-sided 95% limit, by the number of pairs. One in between gets the larger value.
 T_95 = {2: 6.314, 3: 2.920, 4: 2.353, 5: 2.132, 6: 2.015, 8: 1.895, 12: 1.796, 24: 1.714, 48: 1.678}
-GENERATORS = {"news": news, "rides": rides, "search": search, "tutor": tutor} | sessions.KINDS | shows.KINDS
+GENERATORS = {"baskets": baskets, "news": news, "rides": rides, "search": search, "tutor": tutor}
+GENERATORS |= sessions.KINDS | shows.KINDS
 REAL_DATA = "movielens", "movielens-plain", "frappe"
 # The best rate is sought on other seeds than those that are judged, in steps of this factor.
 RATE_SEEDS, RATE_FACTOR = range(1000, 1002), 2**0.5
@@ -100,6 +101,9 @@ def all_lines():
             yield replace(
                 line, name=f"{line.name}, free", min_saving=None, limits=limits, is_synchronous=False
             )
+    # Samples that follow each other agree in these, so they pass only because shards suspend the slack.
+    yield Line("tagged visits", "tagged-visits", 8, 32, 0.0177, seeds=24)
+    yield Line("baskets", "baskets", 8, 64, 0.0354, seeds=8)
     yield Line("MovieLens, solo", "movielens", 1, 1024, 0.05, seeds=3, min_saving=6)
 
 

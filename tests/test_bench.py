@@ -222,25 +222,23 @@ def test_fickle_sessions_keep_to_the_aim_by_leaving_windows(tmp_path):
     assert real["heldout_log_loss"] / reference["heldout_log_loss"] - 1 <= 0.0005
 
 
-@known_issue("Windows can cost 0.2% of log loss where returning users come in moods")
-def test_windows_keep_to_the_aim_on_regulars(tmp_path):
+def test_regulars_keep_to_the_aim_by_leaving_windows(tmp_path):
     """Both runs repeat to the bit."""
     Shows(step_samples=256, listeners=2500, visits=625).write(tmp_path, workers=2, seed=0)
     flags = f"--trace {tmp_path} --servers 1 --durability memory --workers 2 --batch 128 --dim 16 --lr 0.0625"
     real, reference = report(f"{flags} --barrier --stride 4"), report(f"{flags} --peer synchronous")
-    rise = real["heldout_log_loss"] / reference["heldout_log_loss"] - 1
-    expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
+    assert 0 < real["steps_in_windows"] < 1000
+    assert real["heldout_log_loss"] / reference["heldout_log_loss"] - 1 <= 0.0005
 
 
-@known_issue("The defaults can cost 0.4% of log loss on visits with long bags")
 def test_the_default_slack_keeps_to_the_aim_on_tagged_visits(tmp_path):
     """Both runs repeat to the bit."""
     shows = Shows(step_samples=64, listeners=5000, visits=150, has_visit_rows=True, bag=60)
     shows.write(tmp_path, workers=2, seed=0)
     flags = f"--trace {tmp_path} --servers 1 --durability memory --workers 2 --batch 32 --dim 16 --lr 0.0177"
     real, reference = report(f"{flags} --barrier"), report(f"{flags} --peer synchronous")
-    rise = real["heldout_log_loss"] / reference["heldout_log_loss"] - 1
-    expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
+    assert real["counters"]["rows_without_slack"] > 0
+    assert real["heldout_log_loss"] / reference["heldout_log_loss"] - 1 <= 0.0005
 
 
 def test_a_bad_trace_file_is_named(tmp_path):

@@ -7,6 +7,7 @@ use embank_store::ExtentId;
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap, TableSet};
 
+use crate::apply::histories::TableKind;
 use crate::retention::admission::CANDIDATES;
 use crate::shard::Shard;
 use crate::table::ShardTable;
@@ -159,7 +160,7 @@ impl Shard {
         let first =
             || RoundHistory { has_short_leases: listed.starts_with_short_leases, ..Default::default() };
         let history = self.histories.remove(listed.id).unwrap_or_else(first);
-        self.histories.set(listed.id, listed.staleness.longest_lease(&table.spec.optimizer), history);
+        self.histories.set(listed.id, TableKind::new(&listed.staleness, &table.spec.optimizer), history);
         (table.salt, table.revision, table.is_loading) =
             (listed.shard_salt(), listed.revision, listed.loading);
         table.push_stats.news_at = self.applied;

@@ -3,9 +3,9 @@
 //! A table notes a step's rate even if none of this shard's rows is due. But the tables of one job mostly have the same
 //! past, so those with consecutive ids share one [`RoundHistory`], and a round costs as much for 800 tables as for one.
 
-use embank_rows::TableId;
+use embank_rows::{Optimizer, TableId};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Echo, Rates, Step, Stride};
+use embank_wire::{Echo, Rates, Staleness, Step, Stride};
 
 use super::{rates, watch};
 
@@ -17,9 +17,26 @@ pub(crate) struct Histories(Vec<Stretch>);
 struct Stretch {
     first: TableId,
     last: TableId,
-    /// For how many steps these tables remember rates, which is their longest lease.
-    steps_kept: u32,
+    kind: TableKind,
     history: RoundHistory,
+}
+
+/// What a table's settings mean for its history.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct TableKind {
+    /// For how many steps it remembers rates, which is its longest lease.
+    steps_kept: u32,
+    /// See [`watch::is_watched`].
+    is_watched: bool,
+}
+
+impl TableKind {
+    pub fn new(staleness: &Staleness, optimizer: &Optimizer) -> Self {
+        Self {
+            steps_kept: staleness.longest_lease(optimizer),
+            is_watched: watch::is_watched(staleness, optimizer),
+        }
+    }
 }
 
 /// What a round says to all its tables, besides rates and gradients.
@@ -47,10 +64,10 @@ impl Histories {
     }
 
     /// Sets the history of a table, which may be new.
-    pub fn set(&mut self, table: TableId, steps_kept: u32, history: RoundHistory) {
+    pub fn set(&mut self, table: TableId, kind: TableKind, history: RoundHistory) {
         self.remove(table);
         let at = self.find(table).expect_err("it was just removed");
-        self.0.insert(at, Stretch { first: table, last: table, steps_kept, history });
+        self.0.insert(at, Stretch { first: table, last: table, kind, history });
     }
 
     pub fn remove(&mut self, table: TableId) -> Option<RoundHistory> {
@@ -108,9 +125,8 @@ impl Histories {
 
     pub fn join_equal(&mut self) {
         self.0.dedup_by(|next, kept| {
-            let is_equal = kept.last.next() == next.first
-                && kept.steps_kept == next.steps_kept
-                && kept.history == next.history;
+            let is_equal =
+                kept.last.next() == next.first && kept.kind == next.kind && kept.history == next.history;
             if is_equal {
                 kept.last = next.last;
             }
@@ -119,12 +135,13 @@ impl Histories {
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
-        self.stretches().flat_map(|(ids, _)| ids)
+        self.0.iter().flat_map(Stretch::tables)
     }
 
-    /// Each history, with the tables that share it.
-    pub fn stretches(&self) -> impl Iterator<Item = (impl Iterator<Item = TableId>, &RoundHistory)> {
-        self.0.iter().map(|it| ((it.first.0..=it.last.0).map(TableId), &it.history))
+    /// The tables whose next round is to be measured.
+    pub fn measured(&self) -> impl Iterator<Item = (TableId, &RoundHistory)> {
+        let measured = self.0.iter().filter(|it| it.is_measured());
+        measured.flat_map(|it| it.tables().map(move |table| (table, &it.history)))
     }
 
     /// The place of a table's stretch, or else where one would belong.
@@ -155,10 +172,18 @@ impl Histories {
 }
 
 impl Stretch {
+    fn tables(&self) -> impl Iterator<Item = TableId> {
+        (self.first.0..=self.last.0).map(TableId)
+    }
+
+    fn is_measured(&self) -> bool {
+        self.kind.is_watched && watch::is_measured_within(&self.history, 0)
+    }
+
     fn note(&mut self, terms: RoundTerms, rate: Option<f32>, is_counted: bool) {
         let step = terms.step.unwrap_or(self.history.next_step);
-        rates::record(&mut self.history, step, terms.hosts, rate, self.steps_kept);
-        if let Some(echo) = terms.echo.filter(|_| is_counted) {
+        rates::record(&mut self.history, step, terms.hosts, rate, self.kind.steps_kept);
+        if let Some(echo) = terms.echo.filter(|_| is_counted && self.is_measured()) {
             watch::note(&mut self.history, echo);
         }
         let steps = if is_counted { terms.trained_steps } else { 0 };
@@ -187,6 +212,10 @@ mod tests {
         echo: None,
     };
 
+    fn keeping(steps_kept: u32) -> TableKind {
+        TableKind { steps_kept, is_watched: true }
+    }
+
     #[test]
     fn tables_that_share_stretches_remember_what_each_would_by_itself() {
         let mut random = StdRng::seed_from_u64(0);
@@ -201,7 +230,7 @@ mod tests {
                 match action {
                     0 if number == table.0 as usize => _ = histories.remove(table),
                     1..4 if number == table.0 as usize => {
-                        histories.set(table, table.0 / 6, RoundHistory::default())
+                        histories.set(table, keeping(table.0 / 6), RoundHistory::default())
                     }
                     0..4 => {}
                     _ => histories.note_round(terms, &rates, [(table, 0.5)].into_iter()),
@@ -214,7 +243,7 @@ mod tests {
     #[test]
     fn tables_share_one_stretch_again_after_a_step_in_which_only_some_had_rows() {
         let (mut histories, all) = (Histories::default(), Rates::all(0.1));
-        (1..=800).for_each(|id| histories.set(TableId(id), 62, RoundHistory::default()));
+        (1..=800).for_each(|id| histories.set(TableId(id), keeping(62), RoundHistory::default()));
         let steps = [(&all, 0), (&Rates::default(), 50), (&all, 0)];
         let lengths = [0, 1, 2].map(|step| {
             let (rates, with_rows) = (steps[step].0, (0..steps[step].1).map(|id| (TableId(2 + 2 * id), 0.5)));

@@ -11,9 +11,9 @@
 //! gradients and logs the sums, because a replay over a fuzzy scan could not see them. So the verdict follows from the log.
 //! One sum covers all of a round's tables, since each may have only a few rows on a shard.
 
-use embank_rows::{RowId, StepSketch, TableId, mix, project, projected_step};
+use embank_rows::{Optimizer, RowId, StepSketch, TableId, mix, project, projected_step};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Echo, Push, SlackWatch, Step};
+use embank_wire::{Echo, Push, SlackWatch, Staleness, Step};
 
 use crate::apply::lease::Calendar;
 use crate::apply::round::Round;
@@ -65,17 +65,26 @@ struct MeasuredTable<'a> {
     step: Step,
 }
 
+/// Whether a table's rows earn leases under the default slack, which only the two Adagrads have.
+#[inline]
+pub(crate) fn is_watched(staleness: &Staleness, optimizer: &Optimizer) -> bool {
+    staleness.slack.is_none() && staleness.adaptive && staleness.longest_lease(optimizer) > 0
+}
+
+/// Whether such a table's rounds are being measured, or will be within so many `steps`.
+#[inline]
+pub(crate) fn is_measured_within(history: &RoundHistory, steps: u64) -> bool {
+    history.age().steps.saturating_add(steps) >= history.watch.measured_from.max(RESTS[0])
+}
+
 /// Whether a table with this `history` has no slack for now, unless the user has given it one.
 #[inline]
 pub(crate) fn is_suspended(history: &RoundHistory) -> bool {
     history.age().steps < history.watch.suspended_until
 }
 
-/// Adds the `echo` of the round that is about to be counted in a `history`, and reaches a verdict if that is enough.
+/// Adds the `echo` of a measured round that is about to be counted in a `history`, and reaches a verdict if that is enough.
 pub(crate) fn note(history: &mut RoundHistory, echo: Echo) {
-    if !is_measured_within(history, 0) {
-        return;
-    }
     let (age, watch) = (history.age().steps, &mut history.watch);
     let add = |sum: f32, more: f32| (sum + more).min(Echo::MAX);
     watch.sum = Echo {
@@ -112,15 +121,13 @@ impl Sample {
     /// That of the rows which are sketched in a round of so many `pushed_rows`, if any of this `table` are.
     #[inline]
     pub fn of(table: &ShardTable, history: &RoundHistory, pushed_rows: u64) -> Option<Self> {
-        let ShardTable { spec, staleness, .. } = table;
-        let is_watched = || {
-            staleness.slack.is_none() && staleness.adaptive && staleness.longest_lease(&spec.optimizer) > 0
-        };
-        (is_measured_within(history, LEAD) && is_watched()).then(|| Self {
-            // Each measurement has other rows.
-            salt: mix(table.salt.0 ^ history.watch.measured_from),
-            highest_key: (u64::MAX / pushed_rows.max(1)).saturating_mul(SAMPLED_ROWS),
-        })
+        (is_measured_within(history, LEAD) && is_watched(&table.staleness, &table.spec.optimizer)).then(
+            || Self {
+                // Each measurement has other rows.
+                salt: mix(table.salt.0 ^ history.watch.measured_from),
+                highest_key: (u64::MAX / pushed_rows.max(1)).saturating_mul(SAMPLED_ROWS),
+            },
+        )
     }
 
     /// Of the step that row `id`, with these `floats`, is about to take on a `gradient`. Only a sampled row has one.
@@ -183,10 +190,7 @@ impl Shard {
     /// In order of id.
     fn measured_tables(&self, round: &Round) -> Vec<MeasuredTable<'_>> {
         let (pushed_rows, stride) = (count_rows(&round.pushes), round.window.as_ref().map(|it| it.stride));
-        let measured = self.histories.stretches().filter(|(_, history)| is_measured_within(history, 0));
-        let trained = measured.flat_map(|(ids, history)| {
-            ids.filter(|&id| round.rates.contains(id)).map(move |id| (id, history))
-        });
+        let trained = self.histories.measured().filter(|&(id, _)| round.rates.contains(id));
         let measure = |(id, history): (TableId, &RoundHistory)| {
             let table = self.table(id).ok()?;
             Some(MeasuredTable {
@@ -222,12 +226,6 @@ fn project_rows(pushes: &[Push], tables: &[MeasuredTable<'_>]) -> Vec<Projection
         }
     }
     projections
-}
-
-/// Whether a table's rounds are being measured, or will be within so many `steps`.
-#[inline]
-fn is_measured_within(history: &RoundHistory, steps: u64) -> bool {
-    history.age().steps.saturating_add(steps) >= history.watch.measured_from.max(RESTS[0])
 }
 
 /// How far an `echo` is above the limit.
