@@ -1,6 +1,8 @@
 """An archive's disk fills, and no other server can take the archive."""
 
 import contextlib
+import os
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -55,6 +57,25 @@ def test_the_runbooks_remedies_let_writes_go_on(cluster: Cluster, remedy: tuple[
             large.flush()
     cluster.run(*remedy)
     wait_until(lambda: takes_writes(cluster), "writes go on")
+
+
+def test_a_would_be_archive_whose_disk_fills_frees_it_and_is_taken_once_there_is_room(tmp_path: Path) -> None:
+    flags = {"coordinator_flags": STEADY, "server_flags": ["--copy-rate", "1MB", "--disk-reserve", "128MiB"]}
+    with Cluster(tmp_path, servers=2, shards=1, **flags) as cluster, connect(cluster) as client:
+        client.import_table("large", np.ones((4000, DIM), np.float32), optimizer=SGD)
+        third = cluster.new_server()
+        third.data.mkdir()
+        mount = 'mount -t tmpfs -o size=400m small "$0" && exec "$@"'
+        third.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(third.data)]
+        cluster.id_of(third.start())
+        disk = Path(f"/proc/{third.pid}/root{third.data}")
+        cluster.run("tolerate", 2, "--no-wait")
+        wait_until(lambda: any(disk.glob("shard-0/extent*")), "its base is arriving")
+        with (disk / "clutter").open("wb") as clutter:
+            os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (64 << 20))
+        wait_until(lambda: not (disk / "shard-0").exists(), "its files are gone")
+        (disk / "clutter").unlink()
+        assert cluster.wait_until_redundant()["shards"][0]["archive"] == cluster.id_of(third)
 
 
 def test_a_restore_that_the_archive_has_no_room_for_is_refused_before_it_loads(

@@ -91,6 +91,22 @@ def test_one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent(t
         assert_no_server_filled(cluster)
 
 
+def test_two_of_twelve_servers_with_archives_are_rebuilt_on_others_that_are_at_three_quarters(
+    tmp_path: Path,
+) -> None:
+    with Cluster(tmp_path, servers=12, shards=48) as cluster:
+        fill_to(cluster, 75)
+        with Load(cluster.address, rows=2000) as load:
+            load.advance()
+            before = cluster.wait_until_redundant()
+            archive = before["shards"][0]["archive"]
+            for server in [it for it in cluster.holders(0, before) if cluster.id_of(it) != archive]:
+                server.destroy()
+            assert cluster.wait_until_redundant()["tolerates_now"] == 2
+            load.advance()
+        assert_no_server_filled(cluster)
+
+
 def test_a_drain_that_finds_no_room_says_so_and_moves_nothing(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=4, shards=4) as cluster:
         fill_to(cluster, 77)

@@ -596,10 +596,14 @@ impl Monitor {
 
     /// Whether it reports, but should be relieved: it is failing, or its disk stays full.
     pub fn is_unhealthy(&self, member: Member) -> bool {
-        let stays_full =
+        self.is_failing(member) || self.stays_full(member)
+    }
+
+    /// Whether it reports, and its disk has been full for more than a moment.
+    pub fn stays_full(&self, member: Member) -> bool {
+        let is_long =
             |heard: &LastReport| heard.at >= heard.had_disk_space + self.timeout * DISK_FULL_TIMEOUTS;
-        self.is_failing(member)
-            || (self.report(member).is_some() && stays_full(&self.servers[&member.server]))
+        self.report(member).is_some() && is_long(&self.servers[&member.server])
     }
 
     /// Whether it reports, but is leaving or hung, its disk has stalled, or maps do not reach it.

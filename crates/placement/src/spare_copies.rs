@@ -4,6 +4,7 @@
 //! copy may have been brought back for that very reason. So a copy is spare only once all holders have reported
 //! whole rows *after* it was found to be unneeded, and have by then seen a map in which its server runs.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use embank_rows::ShardId;
@@ -21,16 +22,14 @@ pub(crate) struct SpareCopies(BTreeMap<(Member, ShardId), (Time, u64)>);
 impl SpareCopies {
     /// Lists in `next`, which is to follow `stored`, the copies that are proven spare now, and no others.
     pub fn review(&mut self, now: Time, stored: &ClusterMap, next: &mut ClusterMap, monitor: &Monitor) {
-        let earlier = std::mem::take(&mut self.0);
+        let (earlier, space) = (std::mem::take(&mut self.0), OnceCell::new());
         for report in monitor.reports().filter(|report| stored.is_running(report.member)) {
             let (member, server) = (report.member, report.member.server);
-            for shard in report.replicas.iter().map(|replica| replica.shard) {
-                let placement = next.placement(shard);
-                // While a shard lacks its third holder, a copy on a third machine may be the quickest way to one.
-                let may_become_third = third_holder::pair_awaiting(next, placement)
-                    .is_some_and(|pair| next.is_apart_from(member, pair.members()));
-                let is_unneeded =
-                    placement.has_had_two_copies() && !may_become_third && !next.names(shard, server);
+            for copy in &report.replicas {
+                let (shard, placement) = (copy.shard, next.placement(copy.shard));
+                let is_unneeded = placement.has_had_two_copies()
+                    && !next.names(shard, server)
+                    && !third_holder::keeps_copy(next, monitor, &space, member, copy);
                 let Some(pair) = placement.active.filter(|_| is_unneeded) else {
                     continue;
                 };

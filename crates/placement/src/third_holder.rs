@@ -7,13 +7,15 @@
 //! A holder changes between a full copy and an archive in place, by freeing its memory or by loading its files. So an archive
 //! that takes over as the backup costs no copy, and neither does a change of the cluster's setting.
 
+use std::cell::OnceCell;
+
 use embank_rows::ShardId;
 use embank_wire::ThirdRole;
 
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
 use crate::monitor::Monitor;
-use crate::report::RowsHeld;
+use crate::report::{ReplicaReport, RowsHeld};
 
 pub(crate) const NEEDS_THREE_MACHINES: &str = "to tolerate two losses, shards need servers on three machines: start more, or name them apart with --machine";
 
@@ -88,6 +90,27 @@ pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Opt
     let member = monitor.former_holder(map, shard, log, pair)?;
     let role = if monitor.was_archived(member, shard) { map.settings.third_holder? } else { ThirdRole::Copy };
     Some(Learner::third(member, role))
+}
+
+/// Whether a `copy` on a `member` that the map does not name should stay, because its shard lacks a third holder.
+///
+/// Rows on a third machine may be the quickest way to one, so they stay until another server has taken that place. But if
+/// no other can, and they fill their disk, only their going lets the server take writes or a third copy again.
+pub(crate) fn keeps_copy<'a>(
+    map: &ClusterMap,
+    monitor: &'a Monitor,
+    space: &OnceCell<FreeSpace<'a>>,
+    member: Member,
+    copy: &ReplicaReport,
+) -> bool {
+    let Some(pair) = pair_awaiting(map, map.placement(copy.shard)) else { return false };
+    let has_other_place = || {
+        let space = space.get_or_init(|| FreeSpace::of(map, monitor));
+        places(map, monitor, space, copy.shard, pair).any(|it| is_well(monitor, it))
+    };
+    map.is_apart_from(member, pair.members())
+        && copy.rows != RowsHeld::Missing
+        && (!monitor.stays_full(member) || has_other_place())
 }
 
 /// The shards that wait for a third holder, and that no server could take.

@@ -389,15 +389,53 @@ fn an_old_copy_waits_for_a_missing_third_holder_only_if_it_could_become_that() {
     let [primary, _, third] =
         Vec::from_iter(cluster.map().shards[0].members().map(|it| it.server.0))[..].try_into().unwrap();
     let old_copy = cluster.report(third).replicas;
-    // The other server on the third machine has a full disk, so its copy cannot be recalled yet.
+    // The other server on the third machine has a stalled disk, so its copy cannot be recalled yet.
     cluster.servers.remove(&third);
-    cluster.disk_bytes.insert(third ^ 1, 0);
-    cluster.closing.extend([(primary ^ 1, old_copy.clone()), (third ^ 1, old_copy)]);
+    let stalled = Vec::from_iter(old_copy.iter().map(|&it| ReplicaReport { disk_stalled: true, ..it }));
+    cluster.closing.extend([(primary ^ 1, old_copy), (third ^ 1, stalled)]);
     cluster.run(10);
     assert!(!cluster.map().shards[0].has_third());
     let spare = |server| &cluster.map().servers[&ServerId(server)].spare;
     assert!(spare(third ^ 1).is_empty());
     assert_eq!(spare(primary ^ 1), &[ShardId(0)], "it shares the primary's machine");
+}
+
+#[test]
+fn a_log_without_rows_does_not_wait_for_a_missing_third_holder() {
+    let mut cluster = with_three_copies(1, 3, 1);
+    let third = cluster.map().shards[0].members().last().unwrap().server.0;
+    let log = ReplicaReport { rows: RowsHeld::Missing, ..cluster.report(third).replicas[0] };
+    cluster.servers.remove(&third);
+    cluster.run(5);
+    // It has too little room for a copy, and is not full.
+    cluster.servers.insert(third, third);
+    cluster.disk_bytes.insert(third, 1);
+    cluster.closing.insert(third, vec![log]);
+    cluster.run(1);
+    assert!(!cluster.map().shards[0].has_third() && cluster.map().is_spare(ShardId(0), member(third)));
+}
+
+#[test]
+fn rows_that_fill_their_disk_wait_for_a_missing_third_holder_only_if_another_server_could_be_that() {
+    let mut cluster = with_three_copies(1, 3, 1);
+    let third = cluster.map().shards[0].members().last().unwrap().server.0;
+    cluster.closing.insert(third, cluster.report(third).replicas);
+    cluster.servers.remove(&third);
+    cluster.run(5);
+    cluster.servers.insert(third, third);
+    cluster.disk_bytes.insert(third, 0);
+    let is_spare = |cluster: &Cluster| cluster.map().is_spare(ShardId(0), member(third));
+    cluster.run(1);
+    assert!(!is_spare(&cluster), "it has been full only for a moment");
+    cluster.run(2);
+    assert!(is_spare(&cluster) && !cluster.map().shards[0].has_third());
+
+    cluster.servers.insert(3, 3);
+    cluster.tick();
+    while !cluster.map().shards[0].has_third() {
+        assert!(!is_spare(&cluster), "its replacement is not whole");
+        cluster.tick();
+    }
 }
 
 #[test]

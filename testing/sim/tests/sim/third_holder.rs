@@ -10,7 +10,7 @@ use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, TierPlan, World};
 use embank_wire::ThirdRole;
 
 use crate::seeds::{all_seeds, assert_caught_in, map_seeds};
-use crate::staging::{SEEDS, as_is, seconds, stage, trains, wait};
+use crate::staging::{SEEDS, as_is, seconds, slow_copy, stage, trains, wait};
 
 /// Every way to choose two of a shard's primary, backup and third holder, in order.
 const TWO_OF_THREE: [[usize; 2]; 6] = [[0, 1], [1, 0], [0, 2], [2, 0], [1, 2], [2, 1]];
@@ -180,6 +180,22 @@ fn a_full_third_holder_is_kept_unless_another_server_has_room() {
             world.inject(Fault::SetHeadroom(third, Headroom { memory: true, disk: false }));
             world.run_for(seconds(15.0));
             assert!(world.has_three_copies() && world.holders(0).contains(&third) == (servers == 3));
+        });
+    }
+}
+
+#[test]
+fn a_would_be_third_holder_whose_disk_fills_gives_up_its_files_and_tries_again() {
+    for role in [ThirdRole::Copy, ThirdRole::Archive] {
+        stage(3, slow_copy, |world, primary, backup| {
+            let third = 3 - primary - backup;
+            world.run_for(seconds(5.0));
+            world.inject(Fault::Change(Change::SetThirdHolder(Some(role))));
+            wait(world, |world| world.replica(primary, 0).unwrap().stats().bytes_copied > 0);
+            world.inject(Fault::SetHeadroom(third, Headroom { memory: true, disk: false }));
+            assert!(world.run_until(seconds(1.0), |world| world.replica(third, 0).is_none()));
+            world.inject(Fault::SetHeadroom(third, Headroom::AMPLE));
+            wait(world, World::has_three_copies);
         });
     }
 }
