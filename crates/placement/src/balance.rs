@@ -138,7 +138,9 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
         }
         map.shards[shard.0 as usize].awaits_return = restarts::awaits_return(map, monitor, shard);
     }
-    FreeSpace::of(map, monitor).review(map);
+    let mut space = FreeSpace::of(map, monitor);
+    resume_copies(map, monitor, &mut space);
+    space.review(map);
     give_up_thirds(map, monitor);
     change_roles(map, monitor);
     hand_over_unwanted(map, monitor);
@@ -329,7 +331,9 @@ fn is_target(map: &ClusterMap, monitor: &Monitor, member: Member) -> bool {
 /// missed. This is what makes a rolling restart cheap.
 fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
-    let Some(pair) = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())
+    let Some(pair) = placement
+        .active
+        .filter(|_| placement.forming.is_none() && !monitor.has_useful_learner(shard, placement))
     else {
         return;
     };
@@ -337,8 +341,41 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
     let Some(log) = monitor.replica(backup, shard).filter(|report| report.rows == RowsHeld::Missing) else {
         return;
     };
-    let retiring = monitor.former_holder(map, shard, log, pair.without(backup));
-    map.shards[shard.0 as usize].learner = retiring.map(|member| Learner::new(member, backup.server));
+    if let Some(member) = monitor.former_holder(map, shard, log, pair.without(backup)) {
+        map.shards[shard.0 as usize].learner = Some(Learner::new(member, backup.server));
+    }
+}
+
+/// A server that lost its place while it took a missing copy gets it back, if its primary says that it is still ahead.
+/// It returns as the learner, so that no commit waits for it if it fails again.
+fn resume_copies(map: &mut ClusterMap, monitor: &Monitor, space: &mut FreeSpace<'_>) {
+    let learner_for = |map: &ClusterMap, space: &FreeSpace<'_>, shard| {
+        let placement = map.placement(shard);
+        let (pair, backup) = placement.active.and_then(|pair| Some((pair, pair.backup?)))?;
+        let member = monitor.interrupted_copy(shard, pair).filter(|it| !map.names(shard, it.server))?;
+        let (learner, stay) = match monitor.replica(backup, shard)?.rows {
+            RowsHeld::Missing => (Learner::new(member, backup.server), pair.without(backup)),
+            _ => (
+                Learner::third(member, map.settings.third_holder?),
+                third_holder::pair_awaiting(map, placement)?,
+            ),
+        };
+        let is_due = placement.forming.is_none()
+            && !monitor.has_useful_learner(shard, placement)
+            && !placement.awaits_return
+            && map.is_running(member)
+            && monitor.may_rejoin(map, member, stay)
+            && space.has_room_in_role(map, shard, member, learner.is_archive);
+        is_due.then_some(learner)
+    };
+    for shard in (0..map.settings.shards).map(ShardId) {
+        if let Some(learner) = learner_for(map, space, shard) {
+            let placement = &mut map.shards[shard.0 as usize];
+            space.count(shard, placement, -1);
+            placement.learner = Some(learner);
+            space.count(shard, placement, 1);
+        }
+    }
 }
 
 /// The servers whose counts are about to change by themselves, since a shard of theirs waits for a holder or one of its

@@ -672,12 +672,24 @@ impl Monitor {
     ) -> Option<Member> {
         self.reports().map(|report| report.member).find(|&member| {
             self.replica(member, shard).is_some_and(|kept| kept.has_rows_for(log, map))
-                && map.is_apart_from(member, stay.members())
-                && !map.servers[&member.server].drained
-                && !self.is_unfit(member)
-                && !self.is_distrusted(member)
-                && !self.is_link_broken(stay.primary, member)
+                && self.may_rejoin(map, member, stay)
         })
+    }
+
+    /// Whether a server that has followed a shard before could join the holders who stay.
+    pub fn may_rejoin(&self, map: &ClusterMap, member: Member, stay: Pair) -> bool {
+        map.is_apart_from(member, stay.members())
+            && !map.servers[&member.server].drained
+            && !self.is_unfit(member)
+            && !self.is_distrusted(member)
+            && !self.is_link_broken(stay.primary, member)
+    }
+
+    /// The running server to which the primary of `pair` would like to go on copying the rows.
+    pub fn interrupted_copy(&self, shard: ShardId, pair: Pair) -> Option<Member> {
+        let receiver =
+            self.replica(pair.primary, shard).filter(|it| it.epoch == pair.epoch)?.interrupted_copy;
+        receiver.filter(|&it| self.replica(it, shard).is_some())
     }
 
     /// Whether a server that last had rows of `shard` from which `log` carries on is on its way back to the holders who stay.
@@ -712,6 +724,11 @@ impl Monitor {
     pub fn last_lacked_rows(&self, member: Member, shard: ShardId) -> bool {
         let replica = self.servers.get(&member.server).and_then(|heard| heard.report.replica(shard));
         replica.is_none_or(|it| it.rows == RowsHeld::Missing)
+    }
+
+    /// Whether the shard has a learner that no other should displace: it has the rows, or commits wait for it.
+    pub fn has_useful_learner(&self, shard: ShardId, placement: &Placement) -> bool {
+        placement.learner.is_some_and(|it| it.is_awaited || !self.last_lacked_rows(it.member, shard))
     }
 
     /// Whether it was slow, and has yet to show that it no longer is.

@@ -122,6 +122,8 @@ pub struct ReplicaReport {
     pub is_archive: bool,
     /// From an archive: it has long been one, so it should load its files once to show that they give the rows.
     pub is_load_due: bool,
+    /// From a primary: a former follower with part of a copy of the rows, which is further on than any present one.
+    pub interrupted_copy: Option<Member>,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.
@@ -241,6 +243,7 @@ impl ReplicaReport {
 pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, catalog, .. } =
         *report;
-    let (rows, followers) = ((rows, report.is_archive), (backup, report.third, learner));
+    let (rows, followers) =
+        ((rows, report.is_archive), (backup, report.third, learner, report.interrupted_copy));
     (shard, epoch, tip.epoch, rows, disk_stalled, followers, rebuild.is_some(), catalog, report.notices)
 }

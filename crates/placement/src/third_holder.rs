@@ -82,8 +82,7 @@ pub(crate) fn pair_awaiting(map: &ClusterMap, placement: &Placement) -> Option<P
 pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Option<Learner> {
     let placement = map.placement(shard);
     let pair = pair_awaiting(map, placement)?;
-    let is_worth_keeping = |it: Learner| it.is_awaited || !monitor.last_lacked_rows(it.member, shard);
-    if placement.learner.is_some_and(is_worth_keeping) {
+    if monitor.has_useful_learner(shard, placement) {
         return None;
     }
     let log = monitor.replica(pair.primary, shard)?;
@@ -96,6 +95,7 @@ pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Opt
 ///
 /// Rows on a third machine may be the quickest way to one, so they stay until another server has taken that place. But if
 /// no other can, and they fill their disk, only their going lets the server take writes or a third copy again.
+/// A log without rows stays only with part of a copy that may go on.
 pub(crate) fn keeps_copy<'a>(
     map: &ClusterMap,
     monitor: &'a Monitor,
@@ -108,9 +108,14 @@ pub(crate) fn keeps_copy<'a>(
         let space = space.get_or_init(|| FreeSpace::of(map, monitor));
         places(map, monitor, space, copy.shard, pair).any(|it| is_well(monitor, it))
     };
-    map.is_apart_from(member, pair.members())
-        && copy.rows != RowsHeld::Missing
-        && (!monitor.stays_full(member) || has_other_place())
+    let is_useful = match copy.rows {
+        RowsHeld::Missing => {
+            let is_full = monitor.report(member).is_some_and(|it| it.disk_full);
+            monitor.interrupted_copy(copy.shard, pair) == Some(member) && !is_full
+        }
+        _ => !monitor.stays_full(member) || has_other_place(),
+    };
+    is_useful && map.is_apart_from(member, pair.members())
 }
 
 /// The shards that wait for a third holder, and that no server could take.

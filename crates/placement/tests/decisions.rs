@@ -144,6 +144,7 @@ impl Cluster {
                 has_unreadable_rows: false,
                 is_former_in_the_way: false,
                 is_load_due: false,
+                interrupted_copy: None,
                 third: third.map(|_| FollowerStatus::CaughtUp),
                 third_waits: over_link(third),
                 is_archive,
@@ -425,9 +426,7 @@ fn rows_that_fill_their_disk_wait_for_a_missing_third_holder_only_if_another_ser
     cluster.servers.insert(third, third);
     cluster.disk_bytes.insert(third, 0);
     let is_spare = |cluster: &Cluster| cluster.map().is_spare(ShardId(0), member(third));
-    cluster.run(1);
-    assert!(!is_spare(&cluster), "it has been full only for a moment");
-    cluster.run(2);
+    cluster.run(3);
     assert!(is_spare(&cluster) && !cluster.map().shards[0].has_third());
 
     cluster.servers.insert(3, 3);

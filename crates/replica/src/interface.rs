@@ -175,6 +175,8 @@ pub struct ReplicaStats {
     pub removals: u64,
     /// Bytes of rows sent to other servers.
     pub bytes_copied: u64,
+    /// Copies that went on after their receiver had lost its place, or the epoch had changed.
+    pub copies_resumed: u64,
     /// Bytes added to the log.
     pub bytes_logged: u64,
     /// Cold rows that were asked back to memory.

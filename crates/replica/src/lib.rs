@@ -34,6 +34,7 @@ use crate::interface::Outbox;
 pub use crate::interface::{ConnectionId, MemoryShare, Output, ReplicaConfig, ReplicaStats, ReserveReply};
 use crate::replication::follower::Follower;
 use crate::replication::grants::Grants;
+use crate::replication::interrupted::{IncomingCopy, InterruptedCopies};
 use crate::replication::log::Log;
 use crate::replication::message::Message;
 pub use crate::replication::message::{Headroom, PeerMessage};
@@ -92,6 +93,7 @@ struct Core {
     primary_memory_bytes: u64,
     log: Log,
     state: AppliedState,
+    incoming: IncomingCopy,
     out: Outbox,
     /// What has been timed since the driver last asked.
     round_times: Option<RoundTimes>,
@@ -144,6 +146,7 @@ impl Replica {
             primary_memory_bytes: 0,
             log,
             state,
+            incoming: IncomingCopy::default(),
             out,
             round_times: None,
             grants: Grants::default(),
@@ -189,31 +192,36 @@ impl Replica {
         let learner = placement.learner.filter(|learner| learner.member == core.me);
         let (follows, is_awaited) =
             (is_holder || learner.is_some(), is_holder || learner.is_some_and(|it| it.is_awaited));
-        let mut service = None;
+        core.incoming.note_map(now, follows);
+        if !core.incoming.is_from(pair.primary.server) {
+            core.state.abandon_copy(&mut core.out);
+        }
+        let (mut service, mut interrupted) = (None, InterruptedCopies::default());
         match std::mem::replace(&mut self.role, Role::Idle) {
             Role::Primary(primary, kept) if primary.epoch == pair.epoch => {
                 self.role = Role::Primary(primary, kept)
             }
             Role::Follower(follower) if follower.epoch == pair.epoch => self.role = Role::Follower(follower),
             Role::Primary(primary, kept) => {
-                primary.resign(core);
+                interrupted = primary.resign(core);
                 service = Some(kept);
             }
             Role::Follower(_) => {
                 core.primary_memory_bytes = 0;
-                core.state.forget_primary(&mut core.out);
+                core.state.forget_digests();
             }
             Role::Idle => {}
         }
         if is_primary && matches!(self.role, Role::Idle) {
             if placement.from_scratch {
                 core.start_after(Position::default());
+                interrupted.clear();
             }
             let service = service
                 .take()
                 .unwrap_or_else(|| Box::new(WorkerService::new(map, placement.from_scratch, core)));
             self.role = Role::Primary(
-                Box::new(Primary::new(pair, placement.active, map.is_spread(pair), core)),
+                Box::new(Primary::new(pair, placement.active, map.is_spread(pair), interrupted, core)),
                 service,
             );
         }
@@ -223,6 +231,9 @@ impl Replica {
         match &mut self.role {
             Role::Primary(primary, service) => {
                 primary.handle_map(placement, core);
+                if placement.fully_replicated && !map.lacks_third(placement) {
+                    primary.interrupted.clear();
+                }
                 service.handle_map(map, core.now, &mut core.out);
             }
             Role::Idle if follows => {
@@ -417,6 +428,9 @@ impl Replica {
             core.awake_since = now;
         }
         core.state.take_fetched(&mut core.out);
+        if core.incoming.is_forsaken(core) {
+            core.state.abandon_copy(&mut core.out);
+        }
         let other_copy = match &self.role {
             Role::Follower(it) => {
                 OtherCopy::of_partner(it.has_other_copy(core), it.mender.is_partner_whole())
@@ -425,7 +439,7 @@ impl Replica {
             Role::Idle => OtherCopy::Absent,
         };
         core.state.handle_unreadable(now, other_copy, &mut core.out);
-        let mut unneeded = core.log.tip();
+        let (mut unneeded, mut kept_after) = (core.log.tip(), None);
         match &mut self.role {
             Role::Idle => {
                 core.log.disk_waits.note(now, false, core.log.saved);
@@ -454,7 +468,8 @@ impl Replica {
                 if core.log.saved > saved {
                     core.wake_by(now);
                 }
-                unneeded = primary.sent_to_all(core);
+                (unneeded, kept_after) =
+                    (primary.sent_to_all(core), primary.interrupted.log_kept_after(core));
             }
         }
         if let Some(at) =
@@ -462,7 +477,7 @@ impl Replica {
         {
             core.wake_by(at);
         }
-        core.log.trim(unneeded.min(core.state.saved()), &mut core.out);
+        core.log.trim(unneeded.min(core.state.saved()).min(kept_after.unwrap_or(unneeded)), &mut core.out);
         let applied = core.state.applied().unwrap_or(unneeded);
         core.log.evict(unneeded.min(applied), core.queue_limit(core.config.recent_bytes));
     }
@@ -508,7 +523,7 @@ impl Replica {
     /// What to tell the coordinators.
     pub fn report(&self) -> ReplicaReport {
         let Core { log, state, now, .. } = &self.core;
-        let FollowerStatuses { backup, third, learner } = match &self.role {
+        let FollowerStatuses { backup, third, learner, interrupted_copy } = match &self.role {
             Role::Primary(primary, _) => primary.follower_statuses(&self.core),
             _ => Default::default(),
         };
@@ -547,6 +562,7 @@ impl Replica {
             third,
             third_waits,
             is_load_due: state.is_load_due(),
+            interrupted_copy,
         }
     }
 

@@ -21,7 +21,7 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
             rows: RowsHeld::Ready,
             headroom: Headroom::AMPLE,
             spare_bytes: u64::MAX,
-            copy: 0,
+            copy: Default::default(),
             chunks: None,
             is_flush_overdue: false,
             pauses_loads: false,

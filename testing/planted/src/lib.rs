@@ -212,6 +212,8 @@ bugs! {
     RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.
     RemovedRowReturns = "removed-row-returns",
+    /// A copy that goes on after an interruption does not send again what was on its way.
+    ResumesWithoutChunksInFlight = "resumes-without-chunks-in-flight",
     /// An extent or some of the log goes before the rows that were removed from it have tombstones.
     RowsGoBeforeTheirTombstones = "rows-go-before-their-tombstones",
     /// A salvage takes a row from an extent although a tombstone has made it void.

@@ -686,6 +686,7 @@ impl Hosted {
         env.count("writes refused as full", stats.refused_full);
         env.count("writers expired", stats.writers_expired);
         env.count("bytes of rows copied", stats.bytes_copied);
+        env.count("copies resumed", stats.copies_resumed);
         env.count("bytes of rows saved", stats.bytes_saved);
         env.count("rows fetched from disk", stats.rows_fetched);
         env.count("unreadable rows met", stats.unreadable_rows);

@@ -54,6 +54,7 @@ const PER_SHARD: &[PerShard] = &[
     (Counter, "embank_scrubbed_bytes", "Read back from the disk and found sound.", |it| it.stats.bytes_scrubbed),
     (Counter, "embank_damaged_files", "Files found damaged, and written anew.", |it| it.stats.files_damaged),
     (Counter, "embank_copied_bytes", "Rows sent to new replicas.", |it| it.stats.bytes_copied),
+    (Counter, "embank_resumed_copies", "Interrupted copies that went on.", |it| it.stats.copies_resumed),
     (Counter, "embank_logged_bytes", "Added to the log.", |it| it.stats.bytes_logged),
 ];
 

@@ -5,22 +5,26 @@
 //!
 //! The rows are not sent as files, which hold garbage and lack the latest changes. A copy first [waits](super::returning)
 //! for the old holder, and pauses while that catches up. A second failure during a rebuild stalls the shard for longer,
-//! since the next backup must first take all the log since the first.
+//! since the next backup must first take all the log since the first. One that is
+//! [interrupted](super::interrupted) goes on later.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_placement::RowsHeld;
+use embank_planted::planted;
 use embank_shard::Scan;
-use embank_wire::{LogIndex, Time};
+use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::Core;
 use crate::replication::archive_log;
 use crate::replication::copy_pace::CopyPace;
-use crate::replication::message::{Ack, Chunk};
+use crate::replication::message::{Ack, Chunk, CopyId};
 
 /// The wait before trying again doubles this often, from one failure timeout.
 const MAX_DOUBLINGS: u32 = 4;
+/// A copy stands still once no chunk has been taken for so many failure timeouts.
+const STILL_TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Copier {
@@ -52,13 +56,17 @@ pub(crate) struct ArchiveSize {
 }
 
 struct RunningCopy {
-    copy: u64,
+    copy: CopyId,
     /// `None` once the last chunk is made.
     scan: Option<Scan>,
     /// How many rows the scan had to give, and an archive's log, when it began.
     rows: u64,
     archived_log_bytes: u64,
     acknowledged: u64,
+    /// When that last rose, and how far the follower had then saved its log.
+    last_taken: Option<(Time, LogIndex)>,
+    /// How many chunks were acknowledged when it was last taken up again.
+    resumed_at: Option<u64>,
     /// The chunks from number `acknowledged` on, each with when it was made, and how many of them have been sent.
     in_flight: VecDeque<(Chunk, Time)>,
     sent: usize,
@@ -79,17 +87,24 @@ impl Copier {
         ack.rows == RowsHeld::Missing || (ack.is_archive && (is_under_way || is_due()))
     }
 
-    pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
+    pub fn handle_ack(&mut self, ack: &Ack, core: &mut Core) {
         let is_needed = self.is_needed(ack, core);
         let Some(attempt) = &mut self.attempt else { return };
-        if !is_needed || (ack.copy < attempt.copy && attempt.acknowledged > 0) {
+        if !is_needed || (ack.copy != attempt.copy && attempt.acknowledged > 0) {
             *self = Self::default();
         } else if ack.copy == attempt.copy {
+            let is_just_resumed = attempt.resumed_at == Some(attempt.acknowledged);
             let Some(taken) = ack.chunks else {
-                let retry_at = core.now + backoff(self.failures, core);
+                // One that gave it up while it was away may well have room now.
+                let retry_at =
+                    if is_just_resumed { core.now } else { core.now + backoff(self.failures, core) };
                 *self = Self { retry_at, failures: self.failures.saturating_add(1), ..Self::default() };
                 return;
             };
+            if attempt.in_flight.front().is_some_and(|it| it.0.number < taken) {
+                attempt.last_taken = Some((core.now, ack.saved));
+                core.out.stats.copies_resumed += u64::from(is_just_resumed);
+            }
             while let Some((chunk, made_at)) = attempt.in_flight.pop_front_if(|it| it.0.number < taken) {
                 attempt.pace.note_delivered(core.now, chunk.block.len(), made_at, &core.config);
                 attempt.acknowledged += 1;
@@ -100,11 +115,41 @@ impl Copier {
         }
     }
 
-    /// The follower may start its log anew, further on.
-    pub fn restart(&mut self) {
+    /// For a new session. The follower may start its log anew, further on, and the chunks on their way are probably lost.
+    pub fn restart(&mut self, core: &Core) {
         self.earliest = None;
         // It would never take up a copy that began before its log does. One that it had taken up, it reports lost.
         self.attempt.take_if(|attempt| attempt.acknowledged == 0);
+        if let Some(attempt) = &mut self.attempt {
+            (attempt.sent, attempt.resends) = (0, 0);
+            attempt.resend_at = core.now + backoff(0, core);
+        }
+    }
+
+    /// The same copier, for a follower that has come back.
+    pub fn resumed(mut self) -> Self {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.resumed_at = Some(attempt.acknowledged);
+            planted!(Bug::ResumesWithoutChunksInFlight, attempt.in_flight.clear());
+        }
+        self
+    }
+
+    pub fn id(&self) -> Option<CopyId> {
+        self.attempt.as_ref().map(|attempt| attempt.copy)
+    }
+
+    /// When the follower last took a chunk of the present copy, and how far it had then saved its log.
+    pub fn last_taken(&self) -> Option<(Time, LogIndex)> {
+        self.attempt.as_ref()?.last_taken
+    }
+
+    /// Whether it goes on with an interrupted copy, and the follower is taking that.
+    pub fn is_resuming(&self, core: &Core) -> bool {
+        let is_lately = |(at, _)| core.now < at + core.settings.failure_timeout * STILL_TIMEOUTS;
+        self.attempt
+            .as_ref()
+            .is_some_and(|it| it.resumed_at.is_some() && it.last_taken.is_some_and(is_lately))
     }
 
     /// How many rows are still to be sent, if a copy is under way.
@@ -128,7 +173,13 @@ impl Copier {
     }
 
     /// The next chunk to send, if one is due.
-    pub fn poll_chunk(&mut self, copying: Copying, size: ArchiveSize, core: &mut Core) -> Option<Chunk> {
+    pub fn poll_chunk(
+        &mut self,
+        epoch: Epoch,
+        copying: Copying,
+        size: ArchiveSize,
+        core: &mut Core,
+    ) -> Option<Chunk> {
         let Some(shard) = core.state.shard() else {
             self.attempt = None;
             return None;
@@ -140,7 +191,7 @@ impl Copier {
             && shard.applied() >= earliest
             && !self.has_failed(core)
         {
-            self.attempt = Some(RunningCopy::new(shard.scan(), size, core));
+            self.attempt = Some(RunningCopy::new(shard.scan(), epoch, size, core));
         }
         let attempt = self.attempt.as_mut()?;
         attempt.pace.is_last_copy = copying == Copying::LastCopy;
@@ -158,13 +209,15 @@ impl Copier {
 }
 
 impl RunningCopy {
-    fn new(scan: Scan, size: ArchiveSize, core: &mut Core) -> Self {
+    fn new(scan: Scan, epoch: Epoch, size: ArchiveSize, core: &mut Core) -> Self {
         Self {
-            copy: core.next_serial(),
+            copy: CopyId { epoch, serial: core.next_serial() },
             rows: scan.rows_left(),
             archived_log_bytes: size.log_bytes,
             scan: Some(scan),
             acknowledged: 0,
+            last_taken: None,
+            resumed_at: None,
             in_flight: VecDeque::new(),
             sent: 0,
             pace: CopyPace::new(core.now, core.log.appended_bytes, core.reads, &core.config),

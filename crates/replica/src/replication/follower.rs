@@ -28,10 +28,6 @@ pub(crate) struct Follower {
     stamp: Option<LeaseStamp>,
     /// When the primary last said that it has the rows, unless it has said otherwise since.
     primary_had_rows: Option<Time>,
-    copy: u64,
-    /// How many chunks of that copy have come, and where its scan ended if the last has.
-    chunks: u64,
-    copy_end: Option<LogIndex>,
     /// `None` if the primary is owed an answer even though nothing changed.
     last_ack: Option<Ack>,
     joiner: Joiner,
@@ -49,9 +45,6 @@ impl Follower {
             session: 0,
             stamp: None,
             primary_had_rows: None,
-            copy: 0,
-            chunks: 0,
-            copy_end: None,
             last_ack: None,
             joiner: Joiner::default(),
             mender: Box::default(),
@@ -90,12 +83,12 @@ impl Follower {
     pub fn advance(&mut self, core: &mut Core) {
         self.mender.advance(self.primary, self.epoch, core);
         if let Some(end) =
-            self.copy_end.take_if(|end| *end <= core.log.tip() && core.state.blocks_waiting() == 0)
+            core.incoming.end.take_if(|end| *end <= core.log.tip() && core.state.blocks_waiting() == 0)
         {
             core.state.finish_copy(end, &mut core.log);
         }
         // The primary sends no more of a copy while its chunks go unacknowledged.
-        let chunks = if core.is_former_in_the_way { 0 } else { self.chunks };
+        let chunks = if core.is_former_in_the_way { 0 } else { core.incoming.chunks };
         let (is_archive, (base_bytes, log_bytes)) =
             (core.state.is_archive(), core.state.archived_bytes(&core.log));
         let has_memory = is_archive || (core.headroom.memory && core.can_catch_up());
@@ -109,7 +102,7 @@ impl Follower {
             has_unreadable_rows: core.state.has_unreadable_rows(),
             headroom: Headroom { memory: has_memory, ..core.headroom },
             spare_bytes: if is_archive { u64::MAX } else { core.spare_bytes() },
-            copy: self.copy,
+            copy: core.incoming.id,
             chunks: core.state.copy_backlog(&core.config).map(|backlog| chunks.saturating_sub(backlog)),
             is_flush_overdue: core.state.is_flush_overdue(),
             is_awaited: self.is_awaited,
@@ -141,6 +134,9 @@ impl Follower {
     fn reconcile(&mut self, probe: LogProbe, core: &mut Core) {
         // An older probe shows a shorter log than we may have acknowledged since.
         if probe.session > self.session {
+            if probe.copy != Some(core.incoming.id) {
+                core.state.abandon_copy(&mut core.out);
+            }
             let shared = core.log.outline.last_shared(&probe.outline);
             // Applied entries cannot be undone. They are at stake only after an accepted loss.
             let shared = shared.filter(|shared| shared.index >= core.log.committed);
@@ -157,7 +153,7 @@ impl Follower {
                 }
                 (_, Some(anchor)) => {
                     core.start_after(anchor);
-                    self.copy_end = None;
+                    core.incoming.end = None;
                 }
                 // The primary could not replace our rows, so they are worth more than its log.
                 (_, None) => return,
@@ -215,17 +211,17 @@ impl Follower {
 
     fn take_chunk(&mut self, chunk: Chunk, core: &mut Core) {
         let is_wanted = core.state.takes_copy(chunk.position) && chunk.position >= core.log.base();
-        if chunk.copy > self.copy && chunk.number == 0 && is_wanted {
-            (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
+        if chunk.copy > core.incoming.id && chunk.number == 0 && is_wanted {
+            core.incoming.begin(chunk.copy, self.primary);
             core.state.begin_copy(&core.log, &mut core.out);
         }
         if !core.headroom.memory && !core.state.is_archive() {
             core.state.abandon_copy(&mut core.out);
         }
-        if (chunk.copy, chunk.number) == (self.copy, self.chunks) {
-            self.chunks += 1;
+        if (chunk.copy, chunk.number) == (core.incoming.id, core.incoming.chunks) {
+            core.incoming.chunks += 1;
             if chunk.block.is_empty() {
-                self.copy_end = Some(chunk.position);
+                core.incoming.end = Some(chunk.position);
             } else {
                 core.state.add_block(chunk.block, chunk.position, &mut core.out);
             }

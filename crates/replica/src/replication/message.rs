@@ -70,6 +70,8 @@ pub(crate) struct LogProbe {
     pub outline: LogOutline,
     /// Where a follower with no usable log starts one. Absent if the primary has no rows to give it.
     pub anchor: Option<Position>,
+    /// The copy that the primary goes on with. The follower gives up any other.
+    pub copy: Option<CopyId>,
 }
 
 /// Log entries. With none, a heartbeat.
@@ -103,11 +105,18 @@ pub(crate) struct LeaseStamp {
     pub lease: Duration,
 }
 
+/// Names one scan of a shard's rows. A later scan has a higher one, whichever server makes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CopyId {
+    /// The epoch in which it began.
+    pub epoch: Epoch,
+    pub serial: u64,
+}
+
 /// Part of a copy of the rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Chunk {
-    /// Rises with each attempt within an epoch.
-    pub copy: u64,
+    pub copy: CopyId,
     /// From 0.
     pub number: u64,
     /// The last entry that the primary had applied when it made this chunk.
@@ -134,7 +143,7 @@ pub(crate) struct Ack {
     /// How much more its rows may take, beyond those as of `reached`.
     pub spare_bytes: u64,
     /// The latest copy that it has heard of.
-    pub copy: u64,
+    pub copy: CopyId,
     /// How many of that one's chunks it has taken, unless it gave up. It counts fewer while its disk is behind.
     pub chunks: Option<u64>,
     /// It does not save its rows as fast as the log grows, or as they have to leave memory.

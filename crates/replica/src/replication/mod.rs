@@ -7,6 +7,7 @@ pub(crate) mod estimate;
 pub(crate) mod follower;
 mod fragments;
 pub(crate) mod grants;
+pub(crate) mod interrupted;
 pub(crate) mod kept_log;
 mod lag;
 pub(crate) mod log;

@@ -16,6 +16,7 @@ use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 
 use crate::Core;
 use crate::replication::copy::Copying;
+use crate::replication::interrupted::InterruptedCopies;
 use crate::replication::kept_log::KeptLog;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
@@ -61,6 +62,7 @@ pub(crate) struct Primary {
     awaits_learner: bool,
     /// The learner is to be the third holder, so like a new backup it gets no rows while the last one may return.
     learner_succeeds_absent: bool,
+    pub interrupted: InterruptedCopies,
 }
 
 /// The fields of these names in a [report](embank_placement::ReplicaReport).
@@ -69,14 +71,22 @@ pub(crate) struct FollowerStatuses {
     pub backup: Option<FollowerStatus>,
     pub third: Option<FollowerStatus>,
     pub learner: Option<(Member, FollowerStatus)>,
+    pub interrupted_copy: Option<Member>,
 }
 
 impl Primary {
-    /// `previous` is the last active pair.
-    pub fn new(pair: Pair, previous: Option<Pair>, is_spread: bool, core: &mut Core) -> Self {
+    /// `previous` is the last active pair. The copies are those that this replica has [resigned](Self::resign) with.
+    pub fn new(
+        pair: Pair,
+        previous: Option<Pair>,
+        is_spread: bool,
+        mut interrupted: InterruptedCopies,
+        core: &mut Core,
+    ) -> Self {
         let is_kept = |old: Member| pair.members().any(|member| member.server == old.server);
         let may_return = previous.is_some_and(|previous| !previous.members().all(is_kept));
-        let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
+        let mut progress = |member| Progress::new(member, pair.epoch, interrupted.copier_for(member), core);
+        let (backup, third) = (pair.backup.map(&mut progress), pair.third.map(|it| progress(it.member)));
         Self {
             epoch: pair.epoch,
             is_active: false,
@@ -91,10 +101,11 @@ impl Primary {
             is_backup_log_only: false,
             keeps_log: false,
             own_log: KeptLog::default(),
-            third: pair.third.map(|third| Progress::new(third.member, pair.epoch, core)),
+            third,
             learner: None,
             awaits_learner: false,
             learner_succeeds_absent: false,
+            interrupted,
         }
     }
 
@@ -109,8 +120,11 @@ impl Primary {
         }
         let learner = placement.learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
-            (self.learner, self.awaits_learner) =
-                (learner.map(|it| Progress::new(it, self.epoch, core)), false);
+            let next = learner.map(|it| Progress::new(it, self.epoch, self.interrupted.copier_for(it), core));
+            if let Some(former) = std::mem::replace(&mut self.learner, next) {
+                self.interrupted.keep(former);
+            }
+            self.awaits_learner = false;
             let relieved = placement.learner.and_then(|learner| learner.relieves());
             let relieves_backup = self.backup.as_ref().is_some_and(|it| Some(it.member.server) == relieved);
             self.return_wait.note_learner(relieves_backup, core);
@@ -119,11 +133,13 @@ impl Primary {
         self.learner_succeeds_absent = placement.learner.is_some_and(|learner| learner.relieves().is_none());
     }
 
-    /// Ends the epoch, and tells the followers that they need not wait out the lease.
-    pub fn resign(self, core: &mut Core) {
-        for follower in self.holders().chain(&self.learner) {
+    /// Ends the epoch, and tells the followers that they need not wait out the lease. Returns the unfinished copies.
+    pub fn resign(mut self, core: &mut Core) -> InterruptedCopies {
+        for follower in [self.backup, self.third, self.learner].into_iter().flatten() {
             core.out.send(follower.member.server, self.epoch, Message::Release);
+            self.interrupted.keep(follower);
         }
+        self.interrupted
     }
 
     pub fn handle(&mut self, from: ServerId, message: Message, core: &mut Core) {
@@ -257,8 +273,12 @@ impl Primary {
             (true, false) => Copying::Spare,
             (true, true) => Copying::LastCopy,
         };
+        let without_rows = self.holders().chain(&self.learner).filter(|it| it.rows == RowsHeld::Missing);
+        self.interrupted.review(without_rows.filter_map(Progress::rows_left).min(), core);
         if let Some(backup) = &mut self.backup {
-            let is_due = !self.is_backup_log_only && !is_held_back;
+            // One of the two is enough, and two copies would each go at half the pace.
+            let is_overtaken = self.learner.as_ref().is_some_and(|it| it.resumes_ahead_of(backup, core));
+            let is_due = !self.is_backup_log_only && !is_held_back && !is_overtaken;
             let needs_copy = if backup.is_archive { is_open } else { is_due };
             backup.advance(copying(self.is_active && needs_copy), reads_waiting, core);
         }
@@ -416,7 +436,8 @@ impl Primary {
             }
         });
         let third = self.third.as_ref().map(|third| of_holder(Some(third)));
-        FollowerStatuses { backup: Some(of_holder(self.backup.as_ref())), third, learner }
+        let interrupted_copy = self.interrupted.best();
+        FollowerStatuses { backup: Some(of_holder(self.backup.as_ref())), third, learner, interrupted_copy }
     }
 
     pub fn check_invariants(&self, core: &Core) {

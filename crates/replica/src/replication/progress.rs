@@ -86,7 +86,7 @@ enum Phase {
 }
 
 impl Progress {
-    pub fn new(member: Member, epoch: Epoch, core: &mut Core) -> Self {
+    pub fn new(member: Member, epoch: Epoch, copier: Copier, core: &mut Core) -> Self {
         Self {
             member,
             epoch,
@@ -120,7 +120,7 @@ impl Progress {
             cursor: LogCursor::default(),
             kept_log: KeptLog::default(),
             released: LogIndex(0),
-            copier: Copier::default(),
+            copier,
             mender: Mender::default(),
         }
     }
@@ -148,7 +148,7 @@ impl Progress {
             self.phase =
                 Phase::Streaming { sent: ack.received, in_flight: VecDeque::new(), in_flight_bytes: 0 };
             self.saved = self.saved.min(ack.saved);
-            self.copier.restart();
+            self.copier.restart(core);
             self.due = core.now;
         }
         if ack.saved > self.saved {
@@ -197,6 +197,7 @@ impl Progress {
                         session: self.session,
                         outline: core.log.outline.clone(),
                         anchor,
+                        copy: self.copier.id(),
                     }),
                     core,
                 );
@@ -205,7 +206,7 @@ impl Progress {
             self.stream(reads_waiting, core);
             while copying != Copying::HeldBack
                 && self.needs_copy
-                && let Some(chunk) = self.copier.poll_chunk(copying, self.archive_size, core)
+                && let Some(chunk) = self.copier.poll_chunk(self.epoch, copying, self.archive_size, core)
             {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
             }
@@ -317,7 +318,21 @@ impl Progress {
     }
 
     pub fn is_being_copied_to(&self) -> bool {
-        self.copier.rows_left().is_some()
+        self.rows_left().is_some()
+    }
+
+    /// How many rows it is still to be sent, if a copy is under way.
+    pub fn rows_left(&self) -> Option<u64> {
+        self.copier.rows_left()
+    }
+
+    /// Whether it goes on with an interrupted copy that is further on than the `other`'s.
+    pub fn resumes_ahead_of(&self, other: &Self, core: &Core) -> bool {
+        self.copier.is_resuming(core) && other.rows_left().is_none_or(|rows| self.rows_left() < Some(rows))
+    }
+
+    pub fn into_copier(self) -> Copier {
+        self.copier
     }
 
     /// Whether writes should wait for it to get a new base. That is of no use if no base can be read here or saved there.

@@ -639,10 +639,9 @@ impl AppliedState {
             .then(|| self.queue.blocks_beyond(config.window_bytes) + self.blocks_waiting())
     }
 
-    /// Forgets what a former primary was sending: digests, and a copy unless all of it is here.
-    pub fn forget_primary(&mut self, out: &mut Outbox) {
+    /// Forgets the digests that a former primary has sent.
+    pub fn forget_digests(&mut self) {
         self.expected.clear();
-        self.abandon_copy(out);
     }
 
     /// Gives up an arriving copy, unless all of it is here.

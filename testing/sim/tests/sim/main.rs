@@ -6,6 +6,7 @@ mod authors;
 mod expiry;
 mod failure_detection;
 mod former_rows;
+mod interrupted_copies;
 mod jobs;
 mod joining;
 mod loads;

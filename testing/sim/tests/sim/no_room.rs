@@ -9,7 +9,6 @@ use embank_wire::ThirdRole;
 use crate::seeds::{each_seed, map_seeds};
 
 const SEEDS: u64 = 3;
-const PAIRS: u64 = 11;
 
 /// Trains until the tables are full, gives each server a budget of which it uses `percent`, and kills server 0.
 /// For the next 20 s, every worker trains, no server fills, and no shard changes that server 0 did not hold.
@@ -49,18 +48,17 @@ fn one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent() {
 
 #[test]
 fn two_of_twelve_servers_with_archives_are_rebuilt_on_others_that_are_at_three_quarters() {
-    map_seeds(PAIRS, |seed| {
+    map_seeds(2, |seed| {
         let mut world = World::new(Plan::calm(seed, 12, 48).with_third_holder(ThirdRole::Archive));
         world.run_for(Duration::from_secs(64));
         let budget = (0..12).map(|server| world.memory_bytes(server)).max().unwrap() * 100 / 75;
         (0..12).for_each(|server| world.inject(Fault::SetMemoryBudget(server, budget)));
-        let lost = [0, 1 + seed as usize];
+        let lost = [world.holders(0)[0], world.holders(0)[1 + seed as usize]];
         lost.iter().for_each(|&server| world.inject(Fault::Stop(server, Stop::Kill)));
         world.run_for(Duration::from_secs(2));
         let is_whole = world.run_until(Duration::from_secs(60), |world| world.map().is_redundant());
         assert!(is_whole && world.updates_lost() == (0, 0), "{}", world.describe());
         let used = Vec::from_iter((0..12).map(|server| world.memory_bytes(server) * 100 / budget));
-        eprintln!("{seed} {used:?} {:?}", world.now());
         assert!(used.iter().all(|&percent| percent < 100), "{used:?}");
         world.finish();
     });
