@@ -11,7 +11,7 @@ import pytest
 ROOT = Path(__file__).parents[2]
 
 SETUP = """
-import sys, time, types
+import subprocess, sys, time, types
 from pathlib import Path
 import numpy as np
 import embank
@@ -55,7 +55,22 @@ FROM_THE_TRAINER = """
 """
 
 
-def run_on_hosts(script: str, folder: Path, rule: str) -> None:
+BOTH_WAYS_FROM_THE_TRAINER = """
+    # Otherwise the filters would see the kernel's batches of packets, and not what a wire carries.
+    subprocess.run("ip link set switch gso_max_segs 1".split(), check=True)
+    subprocess.run(hosts[primary].command("ip link set eth0 gso_max_segs 1".split()), check=True)
+    rule = f"ip saddr {hosts[primary].address} {sys.argv[2]}"
+    chain = "add table ip faults; add chain ip faults arriving { type filter hook input priority 0; }"
+    subprocess.run(["nft", f"{chain}; add rule ip faults arriving {rule}"], check=True)
+    if "both" in sys.argv[3:]:
+        hosts[primary].filter([types.SimpleNamespace(address=OPERATOR)], sys.argv[2])
+    add_one()
+    assert (table.read(np.arange(200))[0] == 2).all()
+    assert cluster.holders(0) == [primary, backup]
+"""
+
+
+def run_on_hosts(script: str, folder: Path, *arguments: str) -> None:
     apart = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
     env = os.environ | {
         "PYTHONPATH": f"{ROOT}:{ROOT / 'tests'}",
@@ -63,7 +78,7 @@ def run_on_hosts(script: str, folder: Path, rule: str) -> None:
     }
     if not shutil.which("ip", path=env["PATH"]):
         pytest.skip("it needs iproute2")
-    command = [*apart, sys.executable, "-c", SETUP + script, str(folder), rule]
+    command = [*apart, sys.executable, "-c", SETUP + script, str(folder), *arguments]
     subprocess.run(command, env=env, check=True, timeout=240)
 
 
@@ -74,3 +89,8 @@ def test_a_path_that_spares_pings_gets_other_pairs(tmp_path: Path, rule: str) ->
 
 def test_a_server_that_the_trainer_cannot_reach_stops_leading(tmp_path: Path) -> None:
     run_on_hosts(FROM_THE_TRAINER, tmp_path, "drop")
+
+
+@pytest.mark.parametrize("directions", ["both", "to the trainer"])
+def test_a_trainer_gets_through_a_path_that_drops_large_packets(tmp_path: Path, directions: str) -> None:
+    run_on_hosts(BOTH_WAYS_FROM_THE_TRAINER, tmp_path, "ip length > 1000 drop", directions)

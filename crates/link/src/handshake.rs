@@ -4,11 +4,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use embank_wire::frame::{self, HEADER_BYTES, Header};
 use embank_wire::{Hello, Malformed, Permit, Role, Welcome};
 use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -32,6 +33,8 @@ const PROBES: u32 = 3;
 /// A node's link breaks once bytes go unacknowledged for this long. TCP's own retries get minutes
 /// apart during a partition, so a new link is the quicker way back after it.
 const NODE_ACK_TIMEOUT: Duration = Duration::from_secs(4);
+/// More than a jumbo frame holds.
+const ECHO_BYTES: usize = 10_000;
 /// rustls asks its socket for one record or less at a time, which is too many system calls.
 pub(crate) const TLS_READ_BYTES: usize = 128 << 10;
 
@@ -40,7 +43,16 @@ const ONLY_OWN_USER: &str = "a cluster with no token admits only the user who st
 
 /// Connects to the node at `address`, a `host:port`, and proves the right to `role`.
 pub async fn connect(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
-    with_timeout(handshake_as_client(address, security, role)).await.map_err(|error| match error {
+    as_caller(address, async { Greeted::by(address, None).await?.introduce(security, role, false).await })
+        .await
+}
+
+/// Gives a caller's `handshake` its time, and has a refusal name the node.
+pub(crate) async fn as_caller<T>(
+    address: &str,
+    handshake: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    with_timeout(handshake).await.map_err(|error| match error {
         Error::Denied(why) => Error::Denied(format!("{address}: {why}")),
         Error::Malformed(why @ Malformed::Protocol(_)) => Error::Denied(format!("{address}: {why}")),
         other => other,
@@ -52,46 +64,62 @@ pub(crate) async fn accept(stream: TcpStream, peer: SocketAddr, security: &Secur
     with_timeout(handshake_as_server(stream, peer, security)).await
 }
 
-async fn handshake_as_client(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
-    let secrets = security.source.fresh_secrets().await;
-    let mut stream = dial(address).await?;
-    let peer = stream.peer_addr()?;
-    let socket = SockRef::from(&stream).try_clone()?;
-    crate::forks::keep_from_children(&socket);
-    set_socket_options(&socket, WAITING_KEEPALIVE, Some(NETWORK_TIMEOUT))?;
-    let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &secrets.tls_client) {
-        (false, None) => plain(stream),
-        (true, Some(config)) => {
-            let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
-            let secured = TlsConnector::from(config.clone()).connect(tls::server_name(address)?, stream);
-            encrypted(secured.await.map_err(classify_tls_error)?)
-        }
-        (true, None) => return Err(Error::Denied("it uses TLS: name its authority in EMBANK_TLS_CA".into())),
-        (false, Some(_)) => return Err(Error::Denied("it does not use TLS, and this process does".into())),
-    };
-    let opened = Instant::now();
-    let (token, namespace) = (secrets.own.first().cloned().unwrap_or_default(), security.namespace().clone());
-    sender.send(&Hello { role, token, namespace: namespace.clone() }).await?;
-    match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
-        Welcome::Accepted => {
-            match role {
-                Role::Worker => set_socket_options(&socket, WAITING_KEEPALIVE, None)?,
-                Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
-                Role::Operator | Role::Counter | Role::Saver => set_socket_options(&socket, KEEPALIVE, None)?,
+/// A caller's connection on which the node has spoken, and so far only in small packets.
+pub(crate) struct Greeted<'a> {
+    address: &'a str,
+    stream: TcpStream,
+    socket: Socket,
+    uses_tls: bool,
+}
+
+impl<'a> Greeted<'a> {
+    /// Dials `address`. Neither end will send more than `segment_bytes` in a packet, if that is given.
+    pub async fn by(address: &'a str, segment_bytes: Option<u32>) -> Result<Self, Error> {
+        let mut stream = dial(address, segment_bytes).await?;
+        let socket = SockRef::from(&stream).try_clone()?;
+        crate::forks::keep_from_children(&socket);
+        set_socket_options(&socket, WAITING_KEEPALIVE, Some(NETWORK_TIMEOUT))?;
+        let uses_tls = read_greeting(&mut stream).await?;
+        Ok(Self { address, stream, socket, uses_tls })
+    }
+
+    /// The rest of the handshake.
+    pub async fn introduce(self, security: &Security, role: Role, wants_echo: bool) -> Result<Link, Error> {
+        let Self { address, stream, socket, uses_tls } = self;
+        let (secrets, peer) = (security.source.fresh_secrets().await, stream.peer_addr()?);
+        let (mut sender, mut receiver) = match (uses_tls, &secrets.tls_client) {
+            (false, None) => plain(stream),
+            (true, Some(config)) => {
+                let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+                let secured = TlsConnector::from(config.clone()).connect(tls::server_name(address)?, stream);
+                encrypted(secured.await.map_err(classify_tls_error)?)
             }
-            let progress =
-                if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
-            Ok(Link {
-                sender,
-                receiver,
-                role,
-                permit: Permit::plain(role.access(), namespace),
-                peer,
-                opened,
-                progress,
-            })
+            (true, None) => {
+                return Err(Error::Denied("it uses TLS: name its authority in EMBANK_TLS_CA".into()));
+            }
+            (false, Some(_)) => {
+                return Err(Error::Denied("it does not use TLS, and this process does".into()));
+            }
+        };
+        let opened = Instant::now();
+        let (token, namespace) =
+            (secrets.own.first().cloned().unwrap_or_default(), security.namespace().clone());
+        sender.send(&Hello { role, token, namespace: namespace.clone(), wants_echo }).await?;
+        if let Welcome::Denied(why) = receiver.receive_at_most(MAX_HELLO_BYTES).await? {
+            return Err(Error::Denied(why));
         }
-        Welcome::Denied(why) => Err(Error::Denied(why)),
+        if wants_echo {
+            sender.send(&Bytes::from_static(&[0; ECHO_BYTES])).await?;
+            receiver.receive_body(2 * ECHO_BYTES).await?;
+        }
+        match role {
+            Role::Worker => set_socket_options(&socket, WAITING_KEEPALIVE, None)?,
+            Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
+            Role::Operator | Role::Counter | Role::Saver => set_socket_options(&socket, KEEPALIVE, None)?,
+        }
+        let progress = if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
+        let permit = Permit::plain(role.access(), namespace);
+        Ok(Link { sender, receiver, role, permit, peer, opened, progress, has_small_packets: false })
     }
 }
 
@@ -131,10 +159,22 @@ async fn handshake_as_server(
     }
     let (permit, role) = (verdict?, hello.role);
     sender.send(&Welcome::Accepted).await?;
+    if hello.wants_echo {
+        sender.send(&receiver.receive_at_most::<Bytes>(2 * ECHO_BYTES).await?).await?;
+    }
     if let Some(lapse) = security.lapse_of(hello, &permit) {
         receiver.end_at(lapse);
     }
-    Ok(Link { sender, receiver, role, permit, peer, opened, progress: SendProgress::default() })
+    Ok(Link {
+        sender,
+        receiver,
+        role,
+        permit,
+        peer,
+        opened,
+        progress: SendProgress::default(),
+        has_small_packets: false,
+    })
 }
 
 /// Whether the node uses TLS. It reads no further than that frame, since TLS may take over the stream.
@@ -148,10 +188,17 @@ async fn read_greeting(stream: &mut TcpStream) -> Result<bool, Error> {
 }
 
 /// Tries each address that the name has. A fresh attempt is sooner than TCP's own third one.
-pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
+pub(crate) async fn dial(address: &str, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for resolved in lookup_host(address).await? {
-        failure = match timeout(NETWORK_TIMEOUT, TcpStream::connect(resolved)).await {
+        let connect = async {
+            let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            if let Some(bytes) = segment_bytes {
+                SockRef::from(&socket).set_tcp_mss(bytes)?;
+            }
+            socket.connect(resolved).await
+        };
+        failure = match timeout(NETWORK_TIMEOUT, connect).await {
             Ok(Ok(stream)) => {
                 crate::forks::keep_from_children(&stream);
                 return Ok(stream);
@@ -211,7 +258,7 @@ fn classify_tls_error(error: io::Error) -> Error {
     }
 }
 
-async fn with_timeout(handshake: impl Future<Output = Result<Link, Error>>) -> Result<Link, Error> {
+async fn with_timeout<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the handshake timed out");
     // Boxed, or its state would be part of every long-lived task that once made a connection.
     timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(late)?

@@ -28,7 +28,7 @@ impl Security {
 
     /// Connects to `address`, a `host:port`, and checks its certificate if this process knows an authority.
     pub async fn connect_http2(&self, address: &str) -> Result<Box<dyn Stream>, Error> {
-        let stream = dial(address).await?;
+        let stream = dial(address, None).await?;
         stream.set_nodelay(true)?;
         let Some(mut config) = self.source.fresh_secrets().await.tls_client.as_deref().cloned() else {
             return Ok(Box::new(stream));

@@ -6,6 +6,7 @@
 //!          <-> TLS handshake          proves the node
 //!          ->  Hello { role, token }  proves the caller
 //!          <-  Welcome
+//!          <-> a large frame          only if the caller doubts the path
 //! ```
 //!
 //! The node speaks first so that a caller with the wrong version or without TLS learns why it is
@@ -20,6 +21,7 @@ mod lapsing;
 mod listener;
 #[cfg(target_os = "linux")]
 mod local_user;
+mod packet_size;
 mod pending;
 mod progress;
 mod secrets;
@@ -37,6 +39,7 @@ pub use framed::{Receiver, Sender};
 pub use handshake::connect;
 pub use http2::Stream;
 pub use listener::{Listener, listen};
+pub use packet_size::{carries_full_packets, connect_with_fitting_packets};
 pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
 pub use tls::{crypto_provider, read_pem};
@@ -58,6 +61,8 @@ pub struct Link {
     pub opened: Instant,
     /// How what is sent gets on. Only a worker's end knows.
     pub progress: SendProgress,
+    /// Whether it was dialled with small packets, because full ones did not get through.
+    pub has_small_packets: bool,
 }
 
 /// Checks that `text` is one `host:port`, and returns it without the spaces around it.
@@ -93,6 +98,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the connection, or its handshake, stood still for too long.
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == std::io::ErrorKind::TimedOut)
+    }
+
     /// Whether the node passed this side's checks, and then refused its token.
     pub fn is_token_refused(&self) -> bool {
         matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.contains(it)))

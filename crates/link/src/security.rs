@@ -195,7 +195,7 @@ impl Security {
     }
 
     /// What the caller may do, or why it may not have the role that it asks for.
-    pub(crate) fn authenticate(&self, Hello { role, token, namespace }: &Hello) -> Result<Permit, Error> {
+    pub(crate) fn authenticate(&self, Hello { role, token, namespace, .. }: &Hello) -> Result<Permit, Error> {
         let [readers, workers, missing, wrong, expired, revoked, _] = TOKEN_REFUSALS;
         let (deny, secrets) = (|why: &str| Error::Denied(why.into()), self.source.secrets());
         let permit = match secrets.access_of(token) {

@@ -51,6 +51,21 @@ async fn echo_server(security: &Security) -> String {
     address
 }
 
+#[tokio::test]
+async fn an_echo_needs_a_token_and_leaves_nothing_behind() {
+    let (_folder, args) = node_args("localhost");
+    let security = args.load().unwrap();
+    let address = echo_server(&security).await.replace("127.0.0.1", "localhost");
+    let mut link =
+        embank_link::connect_with_fitting_packets(&address, &security, Role::Worker).await.unwrap();
+    link.sender.send(&Bytes::from("a row")).await.unwrap();
+    assert_eq!(link.receiver.receive::<Bytes>().await.unwrap(), "a row");
+    assert!(
+        !embank_link::carries_full_packets(&address, &caller(&args), Role::Worker).await,
+        "it has no token"
+    );
+}
+
 async fn denial(address: &str, security: &Security, role: Role) -> String {
     match connect(address, security, role).await {
         Err(Error::Denied(why)) => why,

@@ -38,6 +38,8 @@ pub struct Hello {
     pub token: Secret,
     /// Whose names it uses.
     pub namespace: crate::Namespace,
+    /// Once it is accepted it sends one large frame, and wants that back, to see whether the path carries full packets.
+    pub wants_echo: bool,
 }
 
 /// The answer to a [`Hello`].

@@ -161,7 +161,12 @@ pub fn hello_and(requests: &[(&Request, usize)]) -> Vec<u8> {
     whole[4..frame::HEADER_BYTES].copy_from_slice(sums.as_flattened());
     let mut bytes = Vec::new();
     frame::encode(
-        &Hello { role: Role::Worker, token: Default::default(), namespace: Default::default() },
+        &Hello {
+            role: Role::Worker,
+            token: Default::default(),
+            namespace: Default::default(),
+            wants_echo: false,
+        },
         &mut bytes,
     )
     .unwrap();

@@ -26,6 +26,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence allowed is longer by the time that what was sent would take at this speed, as long as the
 /// server can be reached.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
+/// How often a path that has lost full packets is tried with them again.
+const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The lane's end of a connection. Dropping it closes the socket.
 pub(super) struct Connection {
@@ -37,8 +39,15 @@ pub(super) struct Connection {
 
 impl Connection {
     /// Dials `address` after `pause`, and tells the `lane` with this number what happens. The connection may give short
-    /// names to so many ids.
-    pub fn open(shared: &Arc<Shared>, lane: usize, address: &str, named_ids: usize, pause: Duration) -> Self {
+    /// names to so many ids. If it `doubts_path`, it first finds out whether that carries full packets.
+    pub fn open(
+        shared: &Arc<Shared>,
+        lane: usize,
+        address: &str,
+        named_ids: usize,
+        pause: Duration,
+        doubts_path: bool,
+    ) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(NEXT.fetch_add(1, Relaxed));
         let (outbox, requests) = mpsc::unbounded_channel();
@@ -48,8 +57,10 @@ impl Connection {
             (Task { id, shared: shared.clone(), lane, end, reply_due, doubt }, address.to_owned());
         let task = tokio::spawn(async move {
             sleep(pause).await;
-            let Err(error) = task.run(&address, requests).await;
-            task.report(ConnectionNews::Disconnected(crate::error::link_error(&address, error).to_string()));
+            let Err(error) = task.run(&address, doubts_path, requests).await;
+            let has_timed_out = error.is_timeout();
+            let why = crate::error::link_error(&address, error).to_string();
+            task.report(ConnectionNews::Disconnected { why, has_timed_out });
         });
         Self { id, outbox, task: task.abort_handle() }
     }
@@ -80,9 +91,14 @@ impl Task {
     async fn run(
         &self,
         address: &str,
+        doubts_path: bool,
         requests: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
-        let link = embank_link::connect(address, &self.shared.options.security, Role::Worker).await?;
+        let security = &self.shared.options.security;
+        let link = match doubts_path {
+            true => embank_link::connect_with_fitting_packets(address, security, Role::Worker).await?,
+            false => embank_link::connect(address, security, Role::Worker).await?,
+        };
         self.report(ConnectionNews::Connected(link.progress.clone()));
         // Both at once: a server that cannot write to us may stop reading.
         tokio::select! {
@@ -90,6 +106,21 @@ impl Task {
             failed = self.write(link.sender, requests) => failed,
             failed = self.read(link.receiver, link.progress, link.peer) => failed,
             failed = self.doubt.until_misled(address, link.peer) => failed,
+            failed = self.until_path_is_mended(address), if link.has_small_packets => failed,
+        }
+    }
+
+    /// Ends a connection with small packets once a new one could have full ones.
+    async fn until_path_is_mended(&self, address: &str) -> Result<Infallible, Error> {
+        tracing::warn!(
+            address,
+            "full packets do not reach this server, so small ones are used: check the MTU"
+        );
+        loop {
+            sleep(PATH_CHECK_INTERVAL).await;
+            if embank_link::carries_full_packets(address, &self.shared.options.security, Role::Worker).await {
+                return Err(Error::Io(std::io::Error::other("the path carries full packets again")));
+            }
         }
     }
 

@@ -22,7 +22,10 @@ pub(super) enum ConnectionNews {
     Replies(Vec<Reply>),
     /// Requests or replies are still crossing it, or waiting to.
     Slow,
-    Disconnected(String),
+    Disconnected {
+        why: String,
+        has_timed_out: bool,
+    },
 }
 
 /// Names a connection, and so tells its news from a predecessor's. Never reused.
