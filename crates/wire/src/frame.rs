@@ -19,6 +19,8 @@ use crate::zero_copy::{self, MIN_SHARED_BYTES};
 pub const HEADER_BYTES: usize = 12;
 /// The largest body allowed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// See [`Outgoing::add_filler`].
+pub const FILLER_BYTES: usize = 32 << 10;
 
 const MAGIC: [u8; 2] = *b"eb";
 /// A buffer that one huge frame has stretched beyond this is given back.
@@ -80,6 +82,11 @@ impl Outgoing {
     /// The same for a list of these `items`.
     pub fn add_all<T: Serialize>(&mut self, items: impl Iterator<Item = T>) -> Result<(), Malformed> {
         self.add_with(|mut writer| items.for_each(|item| writer.write_item(&item)))
+    }
+
+    /// Adds a frame of [`FILLER_BYTES`] and a few more, which is read as an empty list.
+    pub fn add_filler(&mut self) {
+        self.add_with(|mut writer| writer.write_filler(FILLER_BYTES)).expect("filler is small");
     }
 
     fn add_with(&mut self, write: impl FnOnce(Writer<'_>)) -> Result<(), Malformed> {
@@ -209,6 +216,15 @@ mod tests {
         let (header, body) = frame.split_first_chunk().unwrap();
         let header = Header::parse(header, limit)?;
         header.open(body.get(..header.body_bytes).ok_or(Malformed::Content("cut short"))?)
+    }
+
+    #[test]
+    fn filler_is_read_as_an_empty_list() {
+        let mut out = Outgoing::default();
+        out.add_filler();
+        let frame = Bytes::from(Vec::from_iter(out.parts()).concat());
+        assert!(frame.len() > FILLER_BYTES && decode(&frame, MAX_BODY_BYTES).unwrap().is_empty());
+        assert_eq!(read_messages::<String>(&frame.slice(HEADER_BYTES..)).unwrap().count(), 0);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use embank_rows::Format;
-use embank_wire::{HostEnd, ReplyBody, RequestBody, frame};
+use embank_wire::{Author, HostEnd, ReplyBody, RequestBody, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -107,7 +107,16 @@ async fn replies_that_are_taken_slowly_hold_up_no_other() {
     // A reply's first bytes are proof enough, and take no time to receive.
     let mut quick = TcpStream::connect(table.primary()).await.unwrap();
     quick.write_all(&hello_and(&[(&table.read(MOST_WIDE_ROWS, writer, 0), 1)])).await.unwrap();
-    timeout(4 * PATIENCE, quick.read_exact(&mut [0; 10_000])).await.expect("it is answered").unwrap();
+    let answered = async {
+        loop {
+            let bytes = next_body_bytes(&mut quick).await;
+            if bytes > 2 * frame::FILLER_BYTES {
+                return quick.read_exact(&mut [0; 10_000]).await;
+            }
+            quick.read_exact(&mut vec![0; bytes]).await?;
+        }
+    };
+    timeout(4 * PATIENCE, answered).await.expect("it is answered").unwrap();
     assert!(taken().all(|bytes| bytes < 10 << 20), "it waited for a slow reply to end");
 }
 
@@ -146,6 +155,42 @@ async fn a_crowd_of_slow_readers_that_come_back_leaves_room_for_a_quick_one() {
     timeout(2 * PATIENCE, unhindered).await.expect("a quick reader finds room every time");
 }
 
+#[tokio::test]
+async fn a_first_large_read_does_not_draw_lots_with_slow_readers_that_are_as_new() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, _, writer) = wide_table(&cluster).await;
+    let (answered, mut callers) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    for caller in 1..=64 {
+        let (address, answered) = (table.primary().to_owned(), answered.clone());
+        let mut request = table.read(MOST_WIDE_ROWS, writer, 0);
+        callers.spawn(async move {
+            // Each connection is of a new job, so that the server knows nothing of it.
+            for job in (caller..).step_by(64) {
+                let RequestBody::Read(read) = &mut request.body else { unreachable!() };
+                read.author = Author(job);
+                let (mut socket, mut piece) = (TcpStream::connect(&address).await.unwrap(), vec![0; 100_000]);
+                let _ = socket.write_all(&hello_and(&[(&request, 1)])).await;
+                while let Ok(Ok(_)) = timeout(20 * PAUSE, socket.read_exact(&mut piece)).await {
+                    answered.fetch_add(1, Relaxed);
+                    sleep(PAUSE).await;
+                }
+            }
+        });
+    }
+    while answered.load(Relaxed) < 100 {
+        sleep(PAUSE).await;
+    }
+    // A read that finds no room for a second is refused.
+    let (read, mut in_a_row) = ([table.read(MOST_WIDE_ROWS / 8, writer, 0)], 0);
+    let unhindered = async {
+        while in_a_row < 20 {
+            let replies = exchange(&mut connect(table.primary()).await, &read).await;
+            in_a_row = if matches!(replies[0], ReplyBody::Rows(_)) { in_a_row + 1 } else { 0 };
+        }
+    };
+    timeout(2 * PATIENCE, unhindered).await.expect("a new reader that is quick finds room every time");
+}
+
 /// The commit needs the server's only thread, to talk to the backup.
 #[tokio::test]
 async fn a_write_is_committed_while_a_frame_of_many_requests_is_handled() {
@@ -166,9 +211,13 @@ async fn a_write_is_committed_while_a_frame_of_many_requests_is_handled() {
 }
 
 async fn next_body(socket: &mut TcpStream) -> bytes::Bytes {
-    let mut header = [0; frame::HEADER_BYTES];
-    socket.read_exact(&mut header).await.unwrap();
-    let mut body = vec![0; frame::Header::parse(&header, usize::MAX).unwrap().body_bytes];
+    let mut body = vec![0; next_body_bytes(socket).await];
     socket.read_exact(&mut body).await.unwrap();
     body.into()
+}
+
+async fn next_body_bytes(socket: &mut TcpStream) -> usize {
+    let mut header = [0; frame::HEADER_BYTES];
+    socket.read_exact(&mut header).await.unwrap();
+    frame::Header::parse(&header, usize::MAX).unwrap().body_bytes
 }

@@ -25,6 +25,13 @@ impl Writer<'_> {
         value.serialize(field).expect("messages are plain data");
     }
 
+    /// Appends a field that no reader knows, so that the body holds nothing.
+    pub fn write_filler(&mut self, bytes: usize) {
+        self.tag(2, kind::BYTES);
+        columns::put(self.copied, bytes as u64);
+        self.copied.resize(self.copied.len() + bytes, 0);
+    }
+
     /// Appends one item of a body that holds a list.
     pub fn write_item<T: Serialize>(&mut self, item: &T) {
         item.serialize(Field { writer: self, number: 1, is_required: true })

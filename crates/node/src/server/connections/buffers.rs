@@ -242,6 +242,10 @@ impl Buffers {
         self.reply_bytes.load(Relaxed) < self.pool_bytes
     }
 
+    pub fn has_slow_replies(&self) -> bool {
+        self.slow_replies.available_permits() < self.pool_bytes / 2
+    }
+
     pub fn note_reply_waiting(&self) {
         self.is_reply_waiting.store(true, Relaxed);
     }

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use super::buffers::{Buffers, SMALL_BYTES, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
-use super::standing::Rank;
+use super::standing::{Rank, Trial};
 
 /// Little is risked on a reply if the pool has room for so many like it.
 const MANY_REPLIES: usize = 64;
@@ -28,7 +28,7 @@ pub(in crate::server) struct ReplyQueues {
 /// One connection's replies.
 pub(in crate::server) struct ReplyQueue {
     pub gatherer: Mutex<Gatherer>,
-    /// Notified when its replies fall due.
+    /// Notified when its replies fall due, or its trial begins.
     notify: Notify,
     buffers: Arc<Buffers>,
     /// The replies that are being made, are being gathered or are being written.
@@ -42,6 +42,7 @@ struct Reader {
     job: Author,
     /// The largest frame that it has taken in time, since it last failed to.
     quick_bytes: usize,
+    trial: Trial,
     /// How much of the unsent replies counts for each rank.
     ranked_bytes: [usize; 3],
 }
@@ -105,9 +106,9 @@ impl ReplyQueue {
         }
     }
 
-    /// Returns once there are replies to send.
+    /// Returns once there are replies or filler to send.
     pub async fn due(&self) {
-        while !self.gatherer.lock().is_due() {
+        while !self.gatherer.lock().is_due() && self.trial_deadline().is_none() {
             self.notify.notified().await;
         }
     }
@@ -138,6 +139,26 @@ impl ReplyQueue {
         reader.quick_bytes = if took < STALL_TIMEOUT { reader.quick_bytes.max(bytes) } else { 0 };
     }
 
+    /// When its trial ends, if one is under way.
+    pub fn trial_deadline(&self) -> Option<Instant> {
+        if let Trial::UnderWay { deadline, .. } = self.reader.lock().trial { Some(deadline) } else { None }
+    }
+
+    /// Notes that the reader has taken so many `bytes` of filler, or has stopped at the deadline.
+    pub fn note_filler(&self, bytes: usize) {
+        let mut reader = self.reader.lock();
+        let Trial::UnderWay { goal_bytes, sent_bytes, deadline } = reader.trial else { return };
+        let sent_bytes = sent_bytes + bytes;
+        reader.trial = if Instant::now() >= deadline {
+            Trial::Failed
+        } else if sent_bytes >= goal_bytes {
+            reader.quick_bytes = reader.quick_bytes.max(sent_bytes);
+            Trial::NotNeeded
+        } else {
+            Trial::UnderWay { goal_bytes, sent_bytes, deadline }
+        };
+    }
+
     /// Notes that the connection has ended over a frame that its reader did not take in time.
     pub fn note_slow_end(&self) {
         let job = self.reader.lock().job;
@@ -163,6 +184,11 @@ impl ReplyQueue {
             standings.bytes[rank as usize] += bytes;
         } else if rank != Rank::Slow {
             buffers.note_reply_waiting();
+            if rank == Rank::Untried && reader.trial == Trial::NotNeeded && buffers.has_slow_replies() {
+                let (goal_bytes, deadline) = (bytes.div_ceil(2), now + STALL_TIMEOUT);
+                reader.trial = Trial::UnderWay { goal_bytes, sent_bytes: 0, deadline };
+                self.notify.notify_one();
+            }
         }
         has_room
     }

@@ -2,6 +2,8 @@
 //!
 //! A slow reader shows itself only a second after it has got room, and comes back when it is disconnected. So readers
 //! are ranked by what is known of them beforehand. While a better rank is about, each leaves it a quarter of the pool.
+//!
+//! Of a new reader nothing is known. If slow ones keep it from the room, it gets a [`Trial`], which takes none.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -26,6 +28,17 @@ pub(super) enum Rank {
     Untried,
     /// Its connection has taken half as much in time, or neither holds.
     Quick,
+}
+
+/// A connection's chance to show that it is quick, by taking filler in place of the reply that it waits for.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Trial {
+    #[default]
+    NotNeeded,
+    /// It has to take `goal_bytes` by the `deadline`.
+    UnderWay { goal_bytes: usize, sent_bytes: usize, deadline: Instant },
+    /// It gets no other, since filler takes from a link that is already full.
+    Failed,
 }
 
 #[derive(Default)]

@@ -14,7 +14,7 @@ use embank_wire::{
     Denial, Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, RequestBody, Requests,
     ServerEnd, frame,
 };
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Sleep, sleep, timeout_at};
 
 use super::buffers::{Frame, Pace, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
@@ -156,7 +156,15 @@ impl<'a> Connection<'a> {
                 let mut frame = Vec::new();
                 let bytes = replies.gatherer.lock().take_frame(FRAME_BYTES, &mut frame);
                 if frame.is_empty() {
-                    return Ok(());
+                    let Some(deadline) = replies.trial_deadline() else { return Ok(()) };
+                    // A call that was cancelled may have left some.
+                    if sender.queued_bytes() == 0 {
+                        sender.outgoing().add_filler();
+                        server.metrics.workers.count_sent(sender.queued_bytes());
+                    }
+                    let taken = timeout_at(deadline.into(), sender.flush()).await.ok().transpose()?;
+                    replies.note_filler(taken.map_or(0, |()| frame::FILLER_BYTES));
+                    continue;
                 }
                 if let Some(shard) =
                     frame.iter().find(|reply| reply.is_not_primary()).map(|reply| reply.shard)
