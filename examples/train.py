@@ -94,9 +94,8 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
         default="skip ahead",
         help="the table",
     )
-    add(
-        "--host-timeout", type=float, help="seconds to wait for a silent host (default: the client's timeout)"
-    )
+    add("--timeout", type=float, default=60, help="seconds to wait for the cluster (default: %(default)s)")
+    add("--host-timeout", type=float, help="and for a silent host (default: the same)")
     add("--report", type=Path, help="write the scores and the counts of every rank and host here, as JSON")
     options = parser.parse_args(arguments)
     if options.data and has_bags(options):
@@ -225,7 +224,7 @@ def connect(options: argparse.Namespace) -> embank.Client:
     cache = embank.CacheConfig(
         options.cache_bytes, options.wire, shared=False if options.no_sharing else None
     )
-    return embank.connect(options.address, cache=cache)
+    return embank.connect(options.address, timeout=options.timeout, cache=cache)
 
 
 def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Table:

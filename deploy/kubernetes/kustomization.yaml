@@ -13,6 +13,7 @@ images:
 configMapGenerator:
   - name: embank
     literals:
+      # Three members, or five for a cluster that tolerates two losses.
       - EMBANK_ETCD=https://etcd.etcd.svc:2379
       # Where servers may write, and so where the workers' token may save.
       - EMBANK_CHECKPOINT_ROOT=s3://models
@@ -20,7 +21,7 @@ configMapGenerator:
       - EMBANK_SERVERS=4
       - EMBANK_SHARDS=32
       # So does this, with which any two machines may be lost. It is the default on twelve machines or more. Then run five
-      # servers or more and an etcd of five, and give trainers a `timeout` that outlasts a restart of a server.
+      # servers or more and an etcd of five, and keep the trainers' `--timeout` above a restart of a server.
       # - EMBANK_TOLERATE=2
       - EMBANK_COORDINATOR=coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400,coordinator-2.nodes.embank.svc:7400
       - EMBANK_LISTEN=0.0.0.0:7400

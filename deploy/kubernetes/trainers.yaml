@@ -43,6 +43,8 @@ spec:
             - --rdzv-id=trainers
             - train.py
             - coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400,coordinator-2.nodes.embank.svc:7400
+            # Pass it to embank.connect. It must outlast the loading of an archive: see docs/operate/deployment.md.
+            - --timeout=900
           envFrom: [{secretRef: {name: embank-s3, optional: true}}]
           env:
             - {name: EMBANK_TLS_CA, value: /etc/embank/ca.pem}

@@ -16,7 +16,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards do not serve. Workers are waiting for them."
+          summary: "{{ $value }} shards do not serve. Workers are waiting for them, until their timeout."
           runbook: docs/operate/runbook.md#training-is-stalled-or-slow
 
       - alert: EmbankShardHasNoRoom
@@ -41,6 +41,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "For half an hour the cluster has tolerated the loss of only {{ $value }} machines, which is fewer than it is set to."
+          runbook: docs/operate/runbook.md#the-cluster-tolerates-fewer-losses-than-it-should
+
+      - alert: EmbankEtcdTooSmall
+        expr: max(embank_etcd_members) > 0 < 5 and max(embank_losses_to_tolerate) == 2
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "etcd has {{ $value }} members, so the loss of two machines can stop failover. It needs five."
           runbook: docs/operate/runbook.md#the-cluster-tolerates-fewer-losses-than-it-should
 
       - alert: EmbankServerDead

@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 import embank
-from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
+from harness import Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
 from harness.certificates import Authority
+from harness.cluster import http_get
 from harness.etcd import etcd_members
 from harness.process import PATIENCE_S
 
@@ -31,6 +32,19 @@ def test_any_coordinator_can_die_along_with_a_primary(tmp_path: Path, etcd: Etcd
             for node in coordinator, primary:
                 node.start()
             cluster.wait_until_redundant()
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_a_cluster_that_tolerates_two_losses_asks_for_five_members(tmp_path: Path, count: int) -> None:
+    metrics = f"127.0.0.1:{free_port()}"
+    flags = {"coordinator_flags": ["--metrics-listen", metrics], "init_flags": ["--tolerate", 2]}
+    with (
+        etcd_members(tmp_path, count) as members,
+        Cluster(tmp_path, shards=3, etcd=members, **flags) as cluster,
+    ):
+        line = f"\nembank_etcd_members {count}\n"
+        wait_until(lambda: line in http_get(f"http://{metrics}/metrics")[1], "the members are counted")
+        assert ("add members" in cluster.run("status")) == (count < 5)
 
 
 def test_a_change_made_through_one_coordinator_shows_at_once_in_the_other(tmp_path: Path, etcd: Etcd) -> None:

@@ -44,6 +44,7 @@ pub(crate) struct EtcdRegister {
     base_key: String,
     /// Some releases of etcd tell their status only to the root user.
     may_ask_status: bool,
+    may_ask_members: bool,
     /// The value that our caller knows by this revision. A restored etcd gives its revisions out again, to others.
     known: (Revision, Vec<u8>),
 }
@@ -57,6 +58,7 @@ impl EtcdRegister {
             key,
             base_key,
             may_ask_status: true,
+            may_ask_members: true,
             known: Default::default(),
         })
     }
@@ -110,6 +112,15 @@ impl Register for EtcdRegister {
                     false
                 }
             }
+    }
+
+    fn count_voters(&mut self) -> Option<u32> {
+        if !self.may_ask_members {
+            return None;
+        }
+        let reply = self.gateway.call("cluster/member/list", &json!({}));
+        let reply = reply.inspect_err(|error| self.may_ask_members = error.is::<Unreachable>()).ok()?;
+        Some(reply["members"].as_array()?.iter().filter(|member| member["isLearner"] != true).count() as u32)
     }
 }
 

@@ -159,6 +159,11 @@ impl MapStore {
         self.register.is_full()
     }
 
+    /// See [`Register::count_voters`].
+    pub fn count_voters(&mut self) -> Option<u32> {
+        self.register.count_voters()
+    }
+
     /// Takes an id for a new server, unless another change came first.
     pub fn assign_server_id(&mut self) -> Result<Option<ServerId>> {
         let last_server = self.stored.last_server.next();

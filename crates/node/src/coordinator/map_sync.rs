@@ -189,6 +189,14 @@ impl MapSync {
         }
     }
 
+    fn count_voters(&mut self) {
+        if self.store.map().settings.third_holder.is_some()
+            && let Some(voters) = self.store.count_voters()
+        {
+            *self.coordinator.etcd_voters.lock() = Some(voters);
+        }
+    }
+
     /// Only a write shows whether writes succeed, and a standby has none of its own to make.
     fn doubts_writes(&mut self) -> bool {
         let waited = self.last_trial.map_or(Duration::MAX, |at| at.elapsed());
@@ -197,6 +205,7 @@ impl MapSync {
         }
         if self.last_room_check.elapsed() >= ROOM_CHECK_INTERVAL {
             self.last_room_check = Instant::now();
+            self.count_voters();
             return self.store.is_full();
         }
         waited >= WRITE_TRIAL_INTERVAL

@@ -95,6 +95,8 @@ struct Coordinator {
     trouble: Mutex<Option<String>>,
     /// Why the last write to it failed, if it did. A full register can still be read.
     write_trouble: Mutex<Option<String>>,
+    /// How many members of etcd vote. It is asked only while the cluster is to tolerate two losses.
+    etcd_voters: Mutex<Option<u32>>,
     registrations: Mutex<HashMap<ServerId, servers::Registration>>,
     refusals: servers::Refusals,
     expiry_hosts: Mutex<expiry_hosts::ExpiryHosts>,
@@ -151,6 +153,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         jobs,
         trouble: Mutex::default(),
         write_trouble: Mutex::default(),
+        etcd_voters: Mutex::default(),
         registrations: Mutex::default(),
         refusals: servers::Refusals::default(),
         expiry_hosts: Mutex::default(),

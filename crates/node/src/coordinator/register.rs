@@ -42,6 +42,11 @@ pub(crate) trait Register: Send {
     fn is_full(&mut self) -> bool {
         false
     }
+
+    /// How many members vote on its value, if it has members and tells.
+    fn count_voters(&mut self) -> Option<u32> {
+        None
+    }
 }
 
 /// A second value beside a register's own, which that may be a change to.

@@ -18,6 +18,8 @@ use embank_wire::size;
 
 /// No shard is called healthy if one of its holders has been silent for this many failure timeouts.
 const MISSED_TIMEOUTS: u32 = 2;
+/// With so many members, etcd has a majority after two are lost.
+const VOTERS_FOR_TWO_LOSSES: u32 = 5;
 pub(super) const STORE_IS_SILENT: &str = "the store that holds the map does not answer";
 
 impl Coordinator {
@@ -58,6 +60,7 @@ impl Coordinator {
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
                 Vec::from_iter(self.third_holder_warning()),
+                Vec::from_iter(self.small_etcd_warning(&map)),
                 Vec::from_iter(few_shards_warning(&map)),
                 self.slow_warnings(),
                 self.hang_warnings(&map),
@@ -112,6 +115,16 @@ impl Coordinator {
                 "Shard {} has two holders and tolerates only one loss, since no server on a third machine has the \
                  memory, the disk and the open files for it: bring back or add a server.",
                 Vec::from_iter(shards.iter().map(ToString::to_string)).join(", ")
+            )
+        })
+    }
+
+    fn small_etcd_warning(&self, map: &ClusterMap) -> Option<String> {
+        let voters = map.settings.third_holder.and(*self.etcd_voters.lock())?;
+        (voters < VOTERS_FOR_TWO_LOSSES).then(|| {
+            format!(
+                "The rows tolerate the loss of two machines, but etcd has only {voters} of the {VOTERS_FOR_TWO_LOSSES} \
+                 members that this takes. No shard fails over while most of them are down: add members."
             )
         })
     }
@@ -354,6 +367,8 @@ impl Observable for Coordinator {
             "1 if this coordinator can change the map.",
             status.trouble.is_none(),
         )?;
+        let help = "The voting members of etcd. It is 0 without etcd, and until the cluster is set to tolerate two losses.";
+        page.gauge("embank_etcd_members", help, self.etcd_voters.lock().unwrap_or(0))?;
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
         let help = "Updates that hosts still held when their writers were closed.";
