@@ -141,6 +141,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
     let mut space = FreeSpace::of(map, monitor);
     resume_copies(map, monitor, &mut space);
     space.review(map);
+    make_way_for_rebuilds(map, monitor);
     give_up_thirds(map, monitor);
     change_roles(map, monitor);
     hand_over_unwanted(map, monitor);
@@ -156,6 +157,34 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
         for (shard, next) in next_handovers(map, monitor).unwrap_or_default() {
             map.shards[shard.0 as usize].switch(next);
         }
+    }
+}
+
+/// Gives up the moves that only even servers out, if either end has come to share its link with a shard's second copy.
+/// They start again once that is whole.
+fn make_way_for_rebuilds(map: &mut ClusterMap, monitor: &Monitor) {
+    let ends = |(shard, placement): (ShardId, &Placement)| {
+        let pair = placement.newest()?;
+        let is_copied = !placement.fully_replicated && !placement.lacks_room && !placement.awaits_return;
+        let backup = pair.backup.filter(|&it| is_copied && monitor.last_lacked_rows(it, shard))?;
+        Some([pair.primary, backup])
+    };
+    let rebuilding = BTreeSet::from_iter(map.placements().filter_map(ends).flatten());
+    let wants_archives = map.settings.third_holder == Some(ThirdRole::Archive);
+    let is_in_the_way = |&(shard, placement): &(ShardId, &Placement)| {
+        let (Some(pair), Some(learner)) = (placement.active, placement.learner) else { return false };
+        let could_stay = |holder: Member| {
+            !map.servers[&holder.server].drained
+                && !monitor.is_slow(holder)
+                && (wants_archives || Some(holder) != pair.archive())
+        };
+        placement.fully_replicated
+            && !monitor.has_useful_learner(shard, placement)
+            && pair.members().any(|it| Some(it.server) == learner.relieves() && could_stay(it))
+            && (rebuilding.contains(&pair.primary) || rebuilding.contains(&learner.member))
+    };
+    for shard in Vec::from_iter(map.placements().filter(is_in_the_way).map(|(shard, _)| shard)) {
+        map.shards[shard.0 as usize].drop_learner();
     }
 }
 

@@ -161,6 +161,26 @@ fn a_new_primary_starts_the_copy_again() {
 }
 
 #[test]
+fn moves_to_a_new_server_make_way_for_a_rebuild_and_are_made_after_it() {
+    for lost in 0..3 {
+        let mut plan = Plan { spare_servers: 1, ..Plan::calm(0, 3, 6) };
+        (plan.think, plan.most_ids, plan.checksums) = (seconds(0.25), 20, 16);
+        (plan.replica.copy_bytes_per_s, plan.replica.min_log_bytes) = (500, 1024);
+        let mut world = World::new(plan);
+        world.run_for(seconds(10.0));
+        world.inject(Fault::Start(Server(3)));
+        let moves = |world: &World| world.map().shards.iter().filter(|it| it.learner.is_some()).count();
+        wait(&mut world, |world| moves(world) == 2);
+        world.inject(Fault::Stop(lost, Stop::Kill));
+        world.run_for(seconds(1.5));
+        assert!(!world.is_fully_replicated() && moves(&world) == 0, "{}", world.describe());
+        let held = |world: &World| (0..6).filter(|&shard| world.holders(shard).contains(&3)).count();
+        wait(&mut world, |world| world.is_fully_replicated() && moves(world) == 0 && held(world) == 4);
+        world.finish();
+    }
+}
+
+#[test]
 fn chunks_that_were_on_their_way_and_are_not_sent_again_are_caught() {
     let run = || {
         let mut rebuild = Rebuild::under_way(0, None);
