@@ -38,6 +38,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 - [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
 - [restarts-copy-no-rows](restarts-copy-no-rows.md): waiting for a server that restarts, the pace of a last copy, and the bound on an archive's log.
+- [interrupted-copies](interrupted-copies.md): going on with a copy whose receiver was paused or cut off, and moves that make way for a rebuild.
 - [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
 - [slow-servers](slow-servers.md): one rule for a bad disk, link or processor, and how `top` finds a slow loader.
 - [map-changes](map-changes.md): hundreds of new tables, the size of a stored change, and an idle coordinator.
@@ -96,7 +97,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [read-only-gradients](read-only-gradients.md): why every step clears its gradients, and why a second optimizer says what to do with the rows' state.
 - [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.
 - [refetching-after-a-drain](refetching-after-a-drain.md): a fix that failed, and why the burst stays.
-- [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too.
+- [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too, and the small packets that replaced it.
+- [trial-for-new-readers](trial-for-new-readers.md): how a new reader shows that it is quick, behind a crowd of slow ones.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease. Replaced by the next.
 - [order-of-saves](order-of-saves.md): saves are ordered by epoch and step, and nobody owns a folder.
 - [intent-before-the-act](intent-before-the-act.md): a successor announces its first step, and a moved job its epoch, before they act.

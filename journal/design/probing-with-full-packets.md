@@ -1,9 +1,9 @@
 # Finding a trainer's path that loses large packets
 
 A trainer tells the coordinators only of a server [to which it cannot connect](../bugs/cluster/trainers-cannot-reach-a-server.md). With a wrong MTU it connects, and its calls time out.
-One fix was built and rejected, since it moves shards under plain load. The bug is open.
+One fix was rejected, since it moves shards under plain load. The one that stayed gives no verdict, and uses smaller packets.
 
-## What was tried
+## A verdict on the server, which failed
 
 When a connection stood still, its host opened another, waited for the server's small greeting, sent one full packet and waited for one in return.
 It waited 4 s and twenty round trips. After three such failures in a row, it told the coordinators.
@@ -24,7 +24,19 @@ Each row is one run of two minutes, with three servers and separate clients that
 The guess was that a full link loses packets at random, so that twenty losses in a row would be proof. The likely truth is that a short queue with a limit in bytes, which others keep full,
 nearly always has room for a small packet and seldom for a large one. To the starved host that looks like a wrong MTU.
 
-## What is left to try
+## Smaller packets
 
-- Send as many bytes in small packets beside each probe, and count a try only if those arrive at once. A node would have to send more than one packet to a caller without a token.
-- Give no verdict, and have the trainer dial again with a small `TCP_MAXSEG`. Linux's `net.ipv4.tcp_mtu_probing` does much the same.
+| Option | For | Against | Chosen |
+|---|---|---|---|
+| Send as many bytes in small packets beside each probe | The verdict would be sounder | It still moves shards for one host's fault, and the backup may lie behind the same path | No, and not built |
+| Dial with a small `TCP_MAXSEG` after any timeout | No new message | Each pause or cut would leave connections small, with no way back but another stall | No |
+| **The same, only if a large frame is not echoed** | A wrong guess costs only headers. The size is in the SYN, so it holds both ways | One field in the hello | **Yes** |
+
+After a timeout, a host's next connection has 10,000 bytes sent back to it. If the server has greeted it and that takes over 3 s, it dials again with segments of 536 bytes.
+It tries full packets on another connection every 30 s, and then changes back. Only a caller that has been let in gets an echo.
+
+The case that showed the bug now passes. With large packets dropped towards the trainer or both ways, the tests take 10 to 13 s with their set-up, and no shard moves.
+They turn the kernel's batching of packets off, since a filter otherwise takes a batch of small packets for a large one.
+
+**What stays.** The first connection must time out, which takes 4 s and one more for each 250 kB that it was sending. So a first push of over 14 MB to one server outlasts the default `timeout`.
+An operator's and a reader's connections, and those to coordinators, do not fall back. The status does not warn. We did not measure what small packets cost, nor repeat the table above.

@@ -63,11 +63,6 @@ The limit is four bases, so a first attempt that keeps pace with the log slows n
 **The base** is now loaded once in 3.5 to 7 scrub periods, by the same switch that evens out roles. The archive asks for that, since coordinators come and go. It is skipped while the server lacks the memory, and a restart starts the clock anew.
 A load shows that the files decode and replay. Digests are compared only for the entries that arrive meanwhile.
 
-## Not built
-
-An interrupted copy still starts again. A scan follows the order of the primary's memory, so only the same primary could go on with it, and a receiver that restarts has no manifest of its part.
-Keeping the scan across epochs would help only where both ends stay, which a failover seldom leaves.
-
 ## The attack
 
 A model that had not written it staged faults on real processes: one shard of 20 MB, a `--copy-rate` of 1 to 20 MB/s, and a writer whose rows were compared at the end. No run lost an update.
@@ -82,7 +77,7 @@ The shard survived the loss of its running copy during the wait, with two holder
 | The wait filled the 400 MB disk of a new third holder in 8 s, and the shard then stayed at two holders | That server kept all the log while it was sent no rows | It trims the log while it waits, and its copy no longer pauses once it has begun |
 
 **What remains.** With a `--copy-rate` of 1 MB/s under 55 MB/s of writes, a new archive joined with its log past the limit, and writes stood still for a whole base, which took 22 s. The manual now says so.
-A learner that is dropped for a full disk keeps its files for as long as the shard lacks a third holder.
+A learner that was dropped for a full disk kept its files, which [is mended](third-holder.md#a-would-be-third-holder-on-a-full-disk). So is [an interrupted copy's new start](interrupted-copies.md).
 
 **The changed test.** The random faults with archives had gone from 40 seeds to 80 while their thresholds stayed at 10, because a count of coverage had missed its threshold. No promise had failed, and the 80 seeds include the 40.
 But the test then asked half as much of each seed, so it was not as strict. Both thresholds are now 20, and the counts are 76 and 32.

@@ -121,7 +121,32 @@ Twelve is a judgement from the arithmetic above, and not a measured threshold. T
 | `embank bench` | Its new `--tolerate` is 1 at any size, and the report names it. With `--cluster` the report has that cluster's setting |
 | `python benchmarks` | It sets `EMBANK_TOLERATE=1` unless that is set, and prints it. Earlier builds ignore the variable, which they would not do with a flag. The CSV files have no column for it |
 | The simulator and the audit | Nothing, since both always name the setting |
-| etcd | `init` does not count its members. With three, two losses can stop failover though no row is lost, so the guide asks for five |
+| etcd | With three members, two losses can stop failover though no row is lost, so the guide asks for five |
+
+## A would-be third holder on a full disk
+
+While a shard lacked its third holder, no copy on a third machine was spare. So a server that was dropped for a full disk kept the files that had filled it, and refused the writes of its other shards.
+
+| The copy | Now | Why |
+|---|---|---|
+| A log without rows | It goes, unless its [copy may go on](interrupted-copies.md) | Both holders have the rows, so it can complete nothing |
+| Rows, on a disk with room | They stay, as before | They may be recalled |
+| Rows on a disk that has been full for 2 s, while another server could take the place | They stay until that one is whole | Nothing goes before its replacement |
+| The same, if no other server could | They go | They lack the latest updates, so they count for no promise, and only their going lets the server take writes or a new copy |
+
+As before, a copy is deleted only after both holders have reported whole rows since it was found unneeded. The price is in the last line: if the disk is full of something else, deleting may not help, and the rows would have been a better start than none after two more losses.
+We first meant to keep just the copies that can be recalled. But a full server stops a synchronous job, so the log never moves past such a copy, and it would have stayed for ever.
+
+**At 75% of the memory,** which the sizing guide allows, twelve simulated servers with 48 shards and archives lost each of eleven pairs. Every shard had three holders again within 5 s, and the fullest server used 88% to 92%.
+Twelve real servers with rows kept in memory did the same after both full copies of a shard were destroyed, on a table of 100 MB. Disks were ample in both, so the guide's sizes for disks were not checked.
+
+## What two losses need besides
+
+| Need | What there is |
+|---|---|
+| Something reads a base | The scrub reads its files daily, and the archive loads them once in 3.5 to 7 days. A restart begins both anew, and a load is skipped while the server lacks the memory |
+| Five members of etcd | Only the guide asked for them. A coordinator now counts etcd's voters, and the status and an alert ask for five |
+| A `timeout` that outlasts the loading | The example and the Kubernetes job had the default of 60 s. Both now take `--timeout`, and the job passes 900 |
 
 ## What is not built, and what the next builder must know
 
@@ -134,7 +159,6 @@ The bound on the log, the regular load and the roles after a restart [came later
   A holder that turns archive also counts all that it has logged as its log, so it usually takes a new base at once. Waiting for a server that is only restarting would cure both.
 - **A change of epoch abandons a base that is arriving,** and nothing slows writes for an archive whose log grows meanwhile. `--max-replay` therefore bounds when a base begins, and not the log.
 - **An archive on a full disk cannot make room,** since a new base must be whole before the old one goes. It leaves if another server has room. Otherwise writes are refused until someone frees disk or tolerates one loss.
-- **A would-be third holder that is dropped for a full disk keeps its files,** since no copy on a third machine is spare while the shard lacks its third. Keeping only a copy that could be recalled might mend that. It is a rule for deleting data, and was not tried.
 - **Room for the second base is checked only when an archive is placed.** The time of a base goes by the primary's spare disk, until the archive's own is nearly gone.
 - **An archive that is the last holder loads whether or not its server has the memory.** With the default `--min-in-memory` it leaves rows on disk.
 

@@ -42,7 +42,7 @@ def test_a_cluster_that_tolerates_two_losses_asks_for_five_members(tmp_path: Pat
         etcd_members(tmp_path, count) as members,
         Cluster(tmp_path, shards=3, etcd=members, **flags) as cluster,
     ):
-        line = f"\nembank_etcd_members {count}\n"
+        line = f"\nembank_etcd_members {count}.0\n"
         wait_until(lambda: line in http_get(f"http://{metrics}/metrics")[1], "the members are counted")
         assert ("add members" in cluster.run("status")) == (count < 5)
 

@@ -12,6 +12,6 @@ The other job's longest lookup is now 0.1 s. With lookups of 6 MB, one took 2 s 
 
 **Cost.** One lock for each reply over 64 KiB. Untried readers have a quarter less room beside quick ones.
 
-**What stays.** A connection's first large read still draws lots with slow readers that the server has yet to try. So do all readers while a link that was quick has just turned slow.
+**What stays.** All readers draw lots while a link that was quick has just turned slow. A connection's first large read did too, until [it got a trial](../../design/trial-for-new-readers.md).
 
 **Test.** `a_crowd_of_slow_readers_that_come_back_leaves_room_for_a_quick_one` in `crates/cli/tests/memory_budget/slow_callers.rs`.

@@ -1,0 +1,25 @@
+# A trial for new readers
+
+## The problem
+
+A server learns that a reader is slow only a second after it has given it room for its reply. So a new trainer's first large lookup drew lots with every slow reader that was as new.
+With 96 other jobs behind one link of 50 Mbit/s, most first lookups of 1.5 MB on a sound link were still waiting after 12 s.
+
+## The options
+
+| Option | Against | Chosen |
+|---|---|---|
+| Rank readers by their address | It cures the case, whose slow readers share one address, and not many hosts behind one link | No |
+| The smallest reply first, or the newest | It does nothing for readers that come together and ask for as much | No |
+| The kernel's round trip | A guess, which a far and quick host fails | No |
+| **Send filler, which takes no room** | It takes bytes from a link that may be full | **Yes** |
+
+While slow replies hold part of the pool, an untried reader that finds no room is sent frames that hold nothing. If it takes half of its reply's size within a second, it ranks as quick.
+That is the test that a real reply would have been. A connection that fails gets no second trial, and a job that is known to be slow gets none.
+
+## The result
+
+In the same case the first of 16 lookups took 1.2 s, which is the time until any reader shows itself slow, and the others at most 0.11 s. That is one run on busy cores.
+A slow connection is sent what it takes in a second and what its kernel buffers hold. We did not measure what that costs the slow jobs.
+
+Our first filler was a struct with an empty list and some zeros. The encoder wrapped it in the field that holds the replies, so hosts took it for a broken reply and hung up. The figure of 12 s above is of that build, in which no trial could succeed.
