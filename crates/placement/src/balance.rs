@@ -393,6 +393,8 @@ fn resume_copies(map: &mut ClusterMap, monitor: &Monitor, space: &mut FreeSpace<
             && !monitor.has_useful_learner(shard, placement)
             && !placement.awaits_return
             && map.is_running(member)
+            // A part of a base is no part of a full copy.
+            && monitor.is_archived(member, shard) == learner.is_archive
             && monitor.may_rejoin(map, member, stay)
             && space.has_room_in_role(map, shard, member, learner.is_archive);
         is_due.then_some(learner)
