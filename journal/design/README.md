@@ -159,6 +159,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [tidying-the-house](tidying-the-house.md): the server as a driver, circles of imports, shared durations, and how little dead code there was.
 - [a-newcomers-walk](a-newcomers-walk.md): the manual followed without the source, what held, and what misled.
 - [a-second-newcomer](a-second-newcomer.md): three tasks from the manual alone, their wrong turns, and the cut to 32,000 words.
+- [a-third-newcomer](a-third-newcomer.md): the same tasks on separate servers with tokens, and a token that was silently overridden.
 - [audit-runs](audit-runs.md): the audit's past runs, and their seeds.
 - [plain-use-of-0.3](plain-use-of-0.3.md): the twins, old programs, fresh installs and the new features together.
 - [final-measurements](final-measurements.md): every run behind the page on performance, and the spoilt ones.
