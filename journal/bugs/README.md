@@ -191,6 +191,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A look at an old save cost the later ones](torch/look-at-an-old-save-costs-others.md)
 - [An old `Save` resumed a later save with its number](torch/old-save-object-names-another.md)
 - [A resume paired a save with the rows of another copy of its cluster](torch/skip-ahead-takes-another-pasts-rows.md)
+- [`"skip ahead"` replayed batches in windows, at a second restart and after a refusal](torch/skip-ahead-replays-batches.md)
 - [`steps_ahead` was counted before the old agent had delivered](torch/skip-ahead-overtakes-the-old-agent.md)
 - [The readers' token could not load a table's own rows](torch/reader-cannot-load-the-same-rows.md)
 - [`if rank == 0: save(...)` hung](torch/save-on-one-rank-hangs.md)

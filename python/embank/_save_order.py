@@ -77,6 +77,9 @@ class Trainer(NamedTuple):
     """The numbers of later saves than `seen` that were complete before its first step."""
     cluster: int | None = None
     """The cluster whose rows the program trains. `None` stands for any."""
+    families: Sequence[str] = ()
+    stride: int = 0
+    """As in a save, these two tell a restart which of the program's steps the shards may not have counted."""
 
     def may_have_replaced(self, save: Entry) -> bool:
         """Whether it began after the program of that save had resumed or connected, and is no colleague.

@@ -4,6 +4,7 @@ import os
 import threading
 import time
 from functools import partial
+from itertools import islice
 from unittest import mock
 
 import lightning
@@ -126,6 +127,31 @@ def stop_in_windows(folder, drain, table, _rank):
 @pytest.mark.parametrize("drain", [True, False])
 def test_skipping_ahead_passes_every_step_in_windows(ranks, tmp_path, drain):
     assert all(30 <= it <= 40 for it in ranks(3, partial(stop_in_windows, tmp_path / "save", drain)))
+
+
+def stop_amid_a_window(folder, steps, table, _rank):
+    """Only the job that stops has a stride. The one that saved and the one that follows have none."""
+    plain = {"name": "amid", "staleness": embank.Staleness(stride=0)}
+    with connect(table.client.address) as client:
+        embank.torch.save(folder, state_of(Run(client, **plain)))
+    with connect(table.client.address) as client:
+        embank.torch.resume(folder, state_of(run := Run(client, name="amid")), tables="skip ahead")
+        run.train(islice(run.batches(100), steps))
+        assert run.strides[-1] == STRIDE
+    with connect(table.client.address) as client:
+        return embank.torch.resume(folder, state_of(Run(client, **plain)), tables="skip ahead").steps_ahead
+
+
+@pytest.mark.parametrize("steps", range(20, 20 + STRIDE))
+def test_skipping_ahead_passes_the_steps_since_the_last_turn_of_any_shard(tmp_path, steps):
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
+        embank.connect(cluster.address) as client,
+    ):
+        work = partial(stop_amid_a_window, tmp_path / "save", steps)
+        assert all(
+            steps <= it <= steps + 2 * STRIDE for it in on_ranks(2, work, client.table("unused", 1), tmp_path)
+        )
 
 
 def come_late(folder, table, rank):

@@ -14,8 +14,8 @@ from test_torchft import lighthouse, start_replica
 
 import embank
 from embank.torch import Optimizer, resume, save
-from embank.torch.saves import _gaps, _save_folder
-from harness import Cluster
+from embank.torch.saves import _gaps, _resume, _save_folder
+from harness import Cluster, wait_until
 
 
 def ahead(client, folder, *names, tables="keep going", **options):
@@ -69,6 +69,48 @@ def test_dropped_batches_count_until_a_roll_back_and_anew_after_it(client, tmp_p
         drop_batches(job, 3)
         job.train("a")
     assert ahead(client, tmp_path, "a") == 4
+
+
+@pytest.mark.parametrize("in_an_old_agent", [0, 66])
+def test_the_batches_that_a_restart_has_skipped_count_at_the_next_from_the_same_save(
+    client, tmp_path, monkeypatch, in_an_old_agent
+):
+    save(tmp_path, (job := Counting(client, "a")).state)
+    job.train("a", steps=5)
+    with program(client, "a") as job, monkeypatch.context() as patch:
+        patch.setattr(_resume._Resuming, "_steps_in_an_old_agent", lambda *_: in_an_old_agent)
+        first = resume(tmp_path, job.state, tables="skip ahead").steps_ahead
+        job.train("a", steps=5)
+    least = first + 5 + _gaps.UNCOUNTED_STEPS
+    [without_training] = {ahead(client, tmp_path, "a", tables="skip ahead") for _ in range(2)}
+    assert least <= without_training <= least + first // 4
+
+
+def test_steps_that_were_refused_count_once_a_later_one_has_reached_the_rows(tmp_path):
+    taken = []
+
+    def is_refused():
+        job.optimizer.zero_grad()
+        job.model["a"](IDS + len(taken)).sum().backward()
+        taken.append(job.optimizer.step())
+        with suppress(embank.UpdatesLost):
+            return bool(job.optimizer.drain())
+        return True
+
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, namespace="exp") as client,
+        embank.connect(cluster.address, namespace="exp", timeout=4) as impatient,
+    ):
+        (job := Counting(impatient, "a")).train("a")
+        save(tmp_path / "run", job.state)
+        cluster.run("namespace limit", "exp", 1)
+        wait_until(is_refused, "a step is refused")
+        cluster.run("namespace limit", "exp", "none")
+        wait_until(lambda: not is_refused(), "a step is taken")
+        assert resume(tmp_path / "run", Counting(client, "a").state, tables="keep going").steps_ahead == len(
+            taken
+        )
 
 
 def test_a_deletion_is_no_step(client, tmp_path):
@@ -130,11 +172,11 @@ def test_the_steps_that_torchft_has_not_committed_count(client, tmp_path):
     assert 4 <= ahead(client, tmp_path / "run", "a") <= 10
 
 
-def die_in_an_outage(folder, server, table, _rank):
+def die_in_an_outage(folder, server, has_resumed, table, _rank):
     state = {"model": (model := embank.torch.Embedding(table))}
     optimizer = Optimizer(model)
     for name in "last", "best":
-        save(folder / name, state)
+        resume(folder / name, state, tables="skip ahead") if has_resumed else save(folder / name, state)
     for _ in range(20):
         optimizer.zero_grad()
         model(IDS).sum().backward()
@@ -145,14 +187,17 @@ def die_in_an_outage(folder, server, table, _rank):
     os._exit(0)
 
 
-def test_the_steps_that_an_old_agent_has_yet_to_deliver_count(tmp_path):
+@pytest.mark.parametrize("has_resumed", [False, True])
+def test_the_steps_that_an_old_agent_has_yet_to_deliver_count(tmp_path, has_resumed):
     with (
         Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
         embank.connect(cluster.address) as client,
     ):
         server, table = cluster.servers[0].pid, client.table("a", 4)
+        if has_resumed:  # The job that dies is then not the one that saved.
+            save(tmp_path / "last", {"model": embank.torch.Embedding(table)})
         with suppress(FileNotFoundError):  # The ranks leave no results.
-            on_ranks(2, partial(die_in_an_outage, tmp_path, server), table, tmp_path)
+            on_ranks(2, partial(die_in_an_outage, tmp_path, server, has_resumed), table, tmp_path)
         os.kill(agent := int((tmp_path / "agent").read_text()), signal.SIGSTOP)
         os.kill(server, signal.SIGCONT)
         try:

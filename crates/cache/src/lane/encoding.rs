@@ -167,11 +167,8 @@ impl Encoder<'_> {
         }
         let (handle, known) = (rows[run.start].table, &tables[rows[run.start].table]);
         let (spec, format, dim) = (known.table.spec(), known.shape.format, known.shape.dim);
-        builder.begin_table(
-            known.id,
-            known.lr,
-            if IS_SOLO { shard.news.take_untold_steps(known) } else { 0 },
-        );
+        let new_steps = if IS_SOLO { shard.news.take_untold_steps(known) } else { 0 };
+        builder.begin_table(known.id, known.lr, new_steps);
         let typical = (format == Format::Compact).then(|| summands.typical(known));
         let (noise, decays) = (mix(known.table.noise ^ mix(shard.step)), spec.optimizer.decays());
         planted!(Bug::BlockSpansShards, let noise = noise ^ (lane.requests.len() * usize::from(typical.is_some())) as u64);
@@ -258,6 +255,7 @@ impl Encoder<'_> {
             handle,
             table: known.id,
             updates: all_updates,
+            new_steps,
             date,
             overwriter: None,
         });

@@ -177,6 +177,7 @@ pub(crate) fn overwrite(
             lane.pushed.add(PushedRow { id: row.id, updates: 1, occurrences: 0 }, values, 0);
         }
         let runs = vec![PushedRun {
+            new_steps: 0,
             handle,
             table,
             updates: rows.len() as u64,
@@ -238,7 +239,10 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
         shard.news.pace += rise;
     }
     lane.unpin_all(&mut shard.share, &entries, |it| it.slot);
-    for PushedRun { handle, updates, date, overwriter, .. } in runs {
+    for PushedRun { handle, updates, new_steps, date, overwriter, .. } in runs {
+        if !matches!(fate, Fate::Acknowledged) {
+            shard.news.tell_steps_again(handle, new_steps);
+        }
         let lost = match fate {
             Fate::Acknowledged => {
                 let judge = |date| shard.news.judge(handle, date, lane.now);

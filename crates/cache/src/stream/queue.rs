@@ -45,6 +45,8 @@ pub(crate) struct PushedRun {
     pub handle: Handle,
     pub table: TableId,
     pub updates: u64,
+    /// How many of a solo host's steps it tells the shard of.
+    pub new_steps: u32,
     /// As for the push.
     pub date: Option<Date>,
     /// The trainer whose overwrite they are. Gradients are nobody's, since those of all trainers are added up.

@@ -311,6 +311,11 @@ def families_on_one_host(tables: Sequence[Table]) -> list[str]:
     return [family_of(it) for it in _jobs_of_optimizers(tables) if it.hosts == 1]
 
 
+def longest_stride(tables: Sequence[Table]) -> int:
+    """The most steps that a job of these tables may take between two rounds of a shard, or 0."""
+    return max((it.info.staleness.stride or 0 for it in tables), default=0)
+
+
 def family_of(job: Job) -> str:
     return job.name.partition("/")[0]
 

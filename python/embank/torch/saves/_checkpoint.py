@@ -20,7 +20,12 @@ from embank.torch.modules._table_module import TableModule
 from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position, unskipped
 from embank.torch.prefetching._read_ahead import state_dict_of
 from embank.torch.ranks import _sharded
-from embank.torch.ranks._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
+from embank.torch.ranks._job import (
+    families_on_one_host,
+    is_in_step_with_others,
+    longest_stride,
+    refuse_first_rank_alone,
+)
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank, _save_lock
 from embank.torch.saves._cut import SnapshotPoint, tables_of
@@ -181,6 +186,7 @@ def save(
         saved["features"] = features_of(banks)
         saved["unskipped"], saved["ranks"] = unskipped(state), ranks.size
         saved["families"] = families_on_one_host(tables_of(banks))
+        saved["stride"] = longest_stride(tables_of(banks))
         if wait:
             return ranks.on_first(lambda: writer.finish(saved, notes))
         ranks.on_all(lambda: saved.update(_copy(saved) if ranks.is_first else {}))

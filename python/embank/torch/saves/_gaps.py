@@ -1,5 +1,7 @@
 """The steps since a save that had no gradient for its tables, as after an overflow.
 
+The batches that a restart has passed over beyond the tables' own count are among them.
+
 A resume with ``"skip ahead"`` counts the steps since the save by the tables' moments, which such steps have
 not changed. So the first rank keeps an upper bound on their number in a file beside the save, and raises it
 before it hands over a step that would exceed it. Training does not depend on that file: while it cannot be
@@ -25,7 +27,10 @@ from embank.torch.state._runs import current_run, run_at
 from embank.torch.tensors._moments import TableRecord, record_by_name
 
 UNCOUNTED_STEPS = 2
-"""A host that leaves its rounds may flush a step whose round is open, and one that was queued behind it."""
+"""A host that leaves its rounds may flush a step whose round is open, and one that was queued behind it.
+
+In windows it is as many windows.
+"""
 
 # The bound runs ahead, or a model whose tables take turns would write at every step.
 _MOST_IN_ADVANCE = 32
@@ -49,14 +54,18 @@ def forget_earlier_saves(client: Client, url: str, token: str) -> None:
             watched.pop(key, None)
 
 
-def take_over_gaps(client: Client, notes: Notes, url: str, token: str) -> int:
-    """Returns at least as many steps as the most often trained table has missed since a save."""
+def take_over_gaps(client: Client, notes: Notes, url: str, token: str, skipped: int) -> int:
+    """Returns at least as many steps as the most often trained table has missed since a save.
+
+    The ``skipped`` ones that no table has counted are added to those once this program trains.
+    """
     watch_gaps(client, notes.moments, url, token, gaps := SaveFolder(url).read_gaps(token, notes.elsewhere))
     watched = _WATCHED[client][url, token]
     watched.elsewhere, watched.unclaimed = (
         notes.elsewhere,
         [record_by_name(client, it) for it in notes.moments],
     )
+    watched.note_skipped(skipped)
     forget_earlier_saves(client, url, token)
     return gaps
 
@@ -128,6 +137,9 @@ class _Gaps:
         for places in stepped:
             self._missed[numbers[places]] -= 1
         return bool(len(saved))
+
+    def note_skipped(self, steps: int) -> None:
+        self._missed += steps
 
     def note_told(self, names: Iterable[str], steps: int) -> None:
         self._missed[[self.numbers.get(it, -1) for it in names]] -= steps

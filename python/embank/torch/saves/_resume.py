@@ -20,7 +20,7 @@ from torch import nn
 import embank
 from embank import Save, _native
 from embank._save_files import own_tables
-from embank._save_order import Entry, Listing
+from embank._save_order import Entry, Listing, Trainer
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.modules._table_module import live_modules
 from embank.torch.prefetching._prefetch import prefetches_in, skip
@@ -165,7 +165,8 @@ def resume(
         if tables == "roll back":
             resuming.roll_back(source)
         else:
-            plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
+            later = ranks.on_first(source.later_trainers)
+            plain.steps_ahead = resuming.keep_going(later, skips=tables == "skip ahead")
             ranks.on_first(lambda: source.note_going_on(resuming.client, resuming.names, plain.steps_ahead))
         # Fewer ranks take more steps over the same data. More ranks may have smaller batches.
         scale = max(1, saved.get("ranks", 0) / ranks.size)
@@ -226,6 +227,11 @@ class _Source:
                 'Resume with tables="skip ahead".'
             )
         return (self._save.number, contents) if self._save else None
+
+    def later_trainers(self) -> list[Trainer]:
+        """The programs that have resumed since the save was made, and have trained."""
+        assert self._save is not None
+        return [it for it in self._listing.trainers.values() if it.seen >= self._save.number]
 
     def note_empty_folder(self, client: embank.Client) -> None:
         announce_at_first_step(client, self._saver(client, 0), None, self._listing, None)
@@ -321,21 +327,23 @@ class _Resuming:
         self._ranks.on_first(self._take_over_gaps)
         self._finish()
 
-    def keep_going(self, *, skips: bool) -> int:
-        """Returns how many steps the rows are ahead."""
+    def keep_going(self, later: Sequence[Trainer], *, skips: bool) -> int:
+        """Returns how many steps the rows are ahead. The ``later`` programs have trained them too."""
+        families = [*self._saved.get("families", ()), *(family for it in later for family in it.families)]
+        stride = max(1, self._saved.get("stride", 0), *(it.stride for it in later))
         self._visit.may_be_ahead, loaded = True, self._visit.loaded
         models = banks_in(models_in(self._targets))
-        self._ranks.on_all(self._deliver_held_steps, is_long=True)
-        undelivered = max(self._ranks.gather(self._steps_in_an_old_agent()))
-        ahead = self._steps_ahead(models, skips)
+        self._ranks.on_all(lambda: self._deliver_held_steps(families), is_long=True)
+        undelivered = max(self._ranks.gather(self._steps_in_an_old_agent(families)))
+        ahead = self._steps_ahead(models, skips, stride)
         self._load_all()
         # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
         inside = [
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
-        ahead = max(ahead, self._steps_ahead(inside, skips))
+        ahead = max(ahead, self._steps_ahead(inside, skips, stride))
         ahead += undelivered if skips else 0  # Nothing says that those were ever taken.
-        ahead += (gaps := self._ranks.on_first(self._take_over_gaps))
+        ahead += (gaps := self._ranks.on_first(lambda: self._take_over_gaps(ahead - self._counted_ahead)))
         taken = self._ranks.from_first(self._counted_ahead) + gaps
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
@@ -346,24 +354,23 @@ class _Resuming:
         self._finish()
         return ahead
 
-    def _deliver_held_steps(self) -> None:
+    def _deliver_held_steps(self, families: Sequence[str]) -> None:
         """If this very process has trained since the save, its steps reach the rows too, and must count."""
         for trainer in filter(None, (it.trainer for it in self._banks())):
             trainer.refuse_before_step("resume without a roll-back")
         tables = [table for bank in self._banks() for table in bank.tables]
-        tables += [it for job in open_jobs_of(self._saved.get("families", ())) for it in job.tables]
+        tables += [it for job in open_jobs_of(families) for it in job.tables]
         if held := [it for it in dict.fromkeys(tables) if it.stats().updates_pending]:
             held[0].client.flush(held)
 
-    def _steps_in_an_old_agent(self) -> int:
+    def _steps_in_an_old_agent(self, families: Sequence[str]) -> int:
         """The most steps that a crashed job's agent may yet deliver.
 
         That agent is not shut out, since its job may be alive.
         """
         tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
-        saved = self._saved.get("families", ())
-        families = set(saved).difference(map(family_of, open_jobs_of(saved)))
-        while any(map(_native.agent_may_hold_steps, families)):
+        others = set(families).difference(map(family_of, open_jobs_of(families)))
+        while any(map(_native.agent_may_hold_steps, others)):
             if time.monotonic() > deadline:
                 return max(it.info.staleness.write_bound for it in tables) + UNCOUNTED_STEPS
             time.sleep(0.05)
@@ -376,9 +383,9 @@ class _Resuming:
         found = self._banks()[0].client._transfers(False).marks([position for position, _ in saved])
         return any(now not in (None, then) for (_, now), (_, then) in zip(found, saved, strict=True))
 
-    def _take_over_gaps(self) -> int:
+    def _take_over_gaps(self, skipped: int = 0) -> int:
         token = self._saved.get("token")
-        return take_over_gaps(self.client, self._notes, self._url, token) if token else 0
+        return take_over_gaps(self.client, self._notes, self._url, token, skipped) if token else 0
 
     def _ownership(self) -> Ownership:
         return Ownership.find(self._notes, self._banks(), self._trains, self._ranks)
@@ -466,7 +473,7 @@ class _Resuming:
                 f"Bring its rows back first. To take them as they are, {_ACCEPT}"
             )
 
-    def _steps_ahead(self, banks: Sequence[Bank], skips: bool) -> int:
+    def _steps_ahead(self, banks: Sequence[Bank], skips: bool, stride: int) -> int:
         """Raises unless these tables are at the save, or have only been trained since."""
         client, saved = self._banks()[0].client, self._notes.moments
         own = {*self._ownership().own, *(self._notes.trained if self._trains is None else ())}
@@ -486,7 +493,7 @@ class _Resuming:
                 is_trained_on_in_place = then and now != then and now._branch == then._branch
                 if then and now.follows(then) and not (is_trained_on_in_place and has_forked()):
                     was_trained = (now.steps, now.updates) != (then.steps, then.updates)
-                    uncounted = UNCOUNTED_STEPS if skips and was_trained else 0
+                    uncounted = UNCOUNTED_STEPS * stride if skips and was_trained else 0
                     if name in own:
                         self._counted_ahead = max(self._counted_ahead, now.steps - then.steps)
                         ahead = max(ahead, now.steps - then.steps + uncounted)

@@ -230,6 +230,13 @@ impl News {
         known.steps.wrapping_sub(std::mem::replace(told, known.steps))
     }
 
+    /// For the `steps` of a push that is lost. A resume skips as many batches as the shards have counted, so a later step
+    /// that reaches the rows must not count as an earlier one.
+    pub fn tell_steps_again(&mut self, table: Handle, steps: u32) {
+        let told = &mut self.standings[table.0 as usize].told_steps;
+        *told = told.wrapping_sub(steps);
+    }
+
     /// Takes an `answer` that holds `as_of` some time, and has news of the tables before `tables_open`. The shard is in `step`.
     /// `heed` is given each table that is named, with what follows from that.
     pub fn hear(
