@@ -3,7 +3,7 @@
 import os
 import shutil
 import signal
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import pytest
@@ -16,6 +16,7 @@ import embank
 from embank.torch import Optimizer, resume, save
 from embank.torch.saves import _gaps, _resume, _save_folder
 from harness import Cluster, wait_until
+from harness.process import pause
 
 
 def ahead(client, folder, *names, tables="keep going", **options):
@@ -205,6 +206,37 @@ def test_the_steps_that_an_old_agent_has_yet_to_deliver_count(tmp_path, has_resu
         finally:
             os.kill(agent, signal.SIGKILL)
     assert saved.steps_ahead >= table.info.staleness.write_bound
+
+
+def die_on_two_hosts_before_any_round(folder, server, table, rank):
+    client = embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host {rank // 2}"))
+    optimizer = Optimizer(model := embank.torch.Embedding(client.table("a")))
+    save(folder / "run", {"model": model})
+    model(IDS).sum().backward()
+    agent = client.table("a").stats().agent.pid
+    (folder / f"agent-{agent}").touch()
+    torch.distributed.barrier()
+    pause(server)
+    optimizer.step()
+    torch.distributed.barrier()
+    pause(agent)
+    os._exit(0)
+
+
+def test_so_does_a_step_of_several_hosts_that_no_shard_has_heard_of(tmp_path):
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
+        embank.connect(cluster.address) as client,
+        ExitStack() as agents,
+    ):
+        [server], table = cluster.servers, client.table("a", 4)
+        with suppress(FileNotFoundError):  # The ranks leave no results.
+            on_ranks(4, partial(die_on_two_hosts_before_any_round, tmp_path, server.pid), table, tmp_path)
+        for it in tmp_path.glob("agent-*"):
+            agents.callback(os.kill, int(it.name.removeprefix("agent-")), signal.SIGKILL)
+        server.kill(), server.start()  # It has read none of the step.
+        saved = resume(tmp_path / "run", {"model": embank.torch.Embedding(table)}, tables="skip ahead")
+        assert client.table_stats("a") == (0, 0) and saved.steps_ahead >= 1
 
 
 def test_rows_that_have_gone_on_from_an_old_copy_of_the_cluster_do_not_continue_a_later_save(tmp_path):

@@ -306,9 +306,9 @@ def refuse_first_rank_alone(banks: Sequence[_Trained], ranks: Ranks, call: str) 
             membership.company.require(call, membership.tables[0].client._options["timeout"])
 
 
-def families_on_one_host(tables: Sequence[Table]) -> list[str]:
-    """The families of the optimizers' one-host jobs, whose agent steps without telling the shards."""
-    return [family_of(it) for it in _jobs_of_optimizers(tables) if it.hosts == 1]
+def families_of(tables: Sequence[Table]) -> list[str]:
+    """The families of the optimizers' jobs, whose agents may hold steps that no shard has heard of."""
+    return [family_of(it) for it in _jobs_of_optimizers(tables)]
 
 
 def longest_stride(tables: Sequence[Table]) -> int:

@@ -21,7 +21,7 @@ from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position
 from embank.torch.prefetching._read_ahead import state_dict_of
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import (
-    families_on_one_host,
+    families_of,
     is_in_step_with_others,
     longest_stride,
     refuse_first_rank_alone,
@@ -185,7 +185,7 @@ def save(
         saved = _gather_dense_state(state, client, notes, ranks)
         saved["features"] = features_of(banks)
         saved["unskipped"], saved["ranks"] = unskipped(state), ranks.size
-        saved["families"] = families_on_one_host(tables_of(banks))
+        saved["families"] = families_of(tables_of(banks))
         saved["stride"] = longest_stride(tables_of(banks))
         if wait:
             return ranks.on_first(lambda: writer.finish(saved, notes))
