@@ -68,6 +68,7 @@ Running the model once on zeros to collect its ids would find computed ones too.
 - A pinned reader took a call for the bad version as one for a version that may yet come, and held it for 2 s. A test found that.
 - A call that was repeated on the next version saw inputs which its first attempt had changed in place. A model that follows now copies them first. This and the next were found by reading.
 - Tracing swaps a model's weights for fakes, under other threads' calls. An export now takes the lock alone.
+- That lock is in `forward`, but the tracer replaces `nn.Module.__call__` for the whole process, so a waiting call had entered the trace and raised. One of 100 runs of a test showed it. During an export the model has a subclass whose calls wait first.
 
 ## The attack
 

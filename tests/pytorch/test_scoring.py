@@ -194,6 +194,21 @@ def test_a_model_follows_versions_and_pins_and_no_call_mixes_two(add_version, ur
     assert [it.result() for it in calls] and not loaded.is_stale
 
 
+def test_a_call_that_comes_amid_an_export_waits_outside_its_trace(add_version, tmp_path):
+    loaded, untraced, calls = load_version(tmp_path / "served", model := Sum()), nn.Module.__call__, []
+
+    def call_from_another_thread():
+        if nn.Module.__call__ is not untraced:  # PyTorch has replaced it for the whole process.
+            calls.append(pool.submit(model, SEVEN))
+            wait_until(lambda: len(loaded._lock._waiters) == len(calls), "the call waits")
+
+    model.meanwhile = call_from_another_thread
+    with ThreadPoolExecutor(8) as pool:
+        exported = export(model, torch.tensor([7, 8]))
+    assert calls and all(it.result() == (1, 0) for it in calls) and type(model) is Sum
+    assert exported.program.module()((SEVEN,), [torch.ones(2, 1)]) == (1, 0)
+
+
 def test_a_change_of_version_waits_for_the_call_that_is_under_way(add_version, tmp_path):
     loaded, pool = load_version(tmp_path / "served", model := Sum()), ThreadPoolExecutor(1)
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -39,7 +41,8 @@ def export(model: nn.Module, example: Any) -> Exported:
     """Makes ``torch.export`` programs of a model that has a version, for runtimes such as ONNX's.
 
     The rows are inputs, so one call of ``embank serve`` fetches those of all tables. The dense weights are
-    part of the program, so export each version that you deploy. Other threads' calls wait meanwhile.
+    part of the program, so export each version that you deploy. Other threads' calls of this model wait
+    meanwhile. They must call no other module, since PyTorch traces the calls of the whole process.
 
     Args:
         model: One that has been given to :func:`load_version`.
@@ -59,7 +62,8 @@ def export(model: nn.Module, example: Any) -> Exported:
         raise ValueError("publish the model, and export a new one that load_version has given that version")
     inputs = example if type(example) is tuple else (example,)
     loaded._refuse_if_held("export")
-    with loaded._refreshing, loaded._alone(), torch.no_grad():  # Tracing swaps the model's weights for fakes.
+    # Tracing swaps the model's weights for fakes.
+    with loaded._refreshing, loaded._alone(), _calls_kept_from_tracer(loaded), torch.no_grad():
         asked = _Ids(model, loaded).record(inputs, loaded._look_up)
         ids = _export(_Ids(model, loaded), inputs)
         # The example's own rows may be as good as the zeros that this program has in their place.
@@ -69,6 +73,25 @@ def export(model: nn.Module, example: Any) -> Exported:
             raise ValueError("the model computes some ids from other rows. Export the two parts apart.")
         rows = [loaded._look_up(table, loaded._by_name[table].dim, it) for table, it in asked.items()]
         return Exported([*asked], ids, _export(_Scores(model, loaded), inputs, rows), loaded.number)
+
+
+@contextmanager
+def _calls_kept_from_tracer(loaded: LoadedVersion) -> Iterator[None]:
+    """The tracer replaces ``nn.Module.__call__``, which runs before the ``forward`` where a call waits."""
+    model, kind = loaded._model, type(loaded._model)
+
+    def call(self: nn.Module, /, *args: Any, **options: Any) -> Any:
+        if loaded._thread.holds:
+            return kind.__call__(self, *args, **options)
+        with loaded.held():
+            pass
+        return self(*args, **options)  # Another export may have begun.
+
+    model.__class__ = type(kind.__name__, (kind,), {"__call__": call, "__module__": kind.__module__})
+    try:
+        yield
+    finally:
+        model.__class__ = kind
 
 
 def _noise(scale: float, _table: str, dim: int, ids: Tensor) -> Tensor:
