@@ -51,14 +51,10 @@ pub(crate) struct Source {
 
 impl Secrets {
     pub fn load(args: &SecurityArgs) -> Result<Self, Error> {
-        let from_environment = |file: &Option<PathBuf>, variable| match std::env::var_os(variable) {
-            Some(text) if file.is_none() => parse_tokens(&text.to_string_lossy(), variable),
-            _ => Ok(Vec::new()),
-        };
         let unread = Self {
-            own: from_environment(&args.token_file, "EMBANK_TOKEN")?,
-            workers: from_environment(&args.worker_token_file, "EMBANK_WORKER_TOKEN")?,
-            readers: from_environment(&args.reader_token_file, "EMBANK_READER_TOKEN")?,
+            own: from_environment(args.token_file.as_deref(), "EMBANK_TOKEN")?,
+            workers: from_environment(args.worker_token_file.as_deref(), "EMBANK_WORKER_TOKEN")?,
+            readers: from_environment(args.reader_token_file.as_deref(), "EMBANK_READER_TOKEN")?,
             ..Self::default()
         };
         unread.with_files(args, |_| true)
@@ -153,6 +149,20 @@ impl Source {
         }
         *self.secrets.lock() = secrets.into();
         Ok(())
+    }
+}
+
+/// The tokens in `variable`, unless the caller has named a `file` for them.
+///
+/// An environment that has both the variable and a file is refused: a guess could give a team the operator's rights.
+fn from_environment(file: Option<&Path>, variable: &str) -> Result<Vec<Secret>, Error> {
+    let file_variable = format!("{variable}_FILE");
+    match (std::env::var_os(variable), file) {
+        (Some(text), None) => parse_tokens(&text.to_string_lossy(), variable),
+        (Some(_), Some(file)) if std::env::var_os(&file_variable).is_some_and(|it| it == file) => {
+            Err(Error::Settings(format!("both {variable} and {file_variable} are set: unset one of them")))
+        }
+        _ => Ok(Vec::new()),
     }
 }
 

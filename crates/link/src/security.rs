@@ -28,7 +28,7 @@ pub struct SecurityArgs {
     // listens only on loopback.
     // Turn on: to listen beyond loopback, or to share the cluster with other users of the machine.
     // Journal: journal/design/security.md.
-    /// A file with this process's token, unless EMBANK_TOKEN holds it. Nodes hold the operator's
+    /// A file with this process's token, in place of EMBANK_TOKEN. Nodes hold the operator's
     #[arg(long, env = "EMBANK_TOKEN_FILE", value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     // Off by default, as is EMBANK_WORKER_TOKEN. Gain: trainers need not hold the operator's token, which can
@@ -36,7 +36,7 @@ pub struct SecurityArgs {
     // Why off: it restricts nothing unless there is an operator's token too.
     // Turn on: on a real cluster, as docs/operate/deployment.md does.
     // Journal: journal/design/security.md.
-    /// On nodes: a file with the token that is good only for training, unless EMBANK_WORKER_TOKEN holds it
+    /// On nodes: a file with the token that is good only for training, in place of EMBANK_WORKER_TOKEN
     #[arg(long, env = "EMBANK_WORKER_TOKEN_FILE", value_name = "FILE")]
     pub worker_token_file: Option<PathBuf>,
     // Off by default, as is EMBANK_READER_TOKEN. Gain: evaluators and callers of `embank serve` cannot change a
@@ -44,7 +44,7 @@ pub struct SecurityArgs {
     // Why off: it restricts nothing unless there is an operator's token too.
     // Turn on: if anyone looks rows up who does not train.
     // Journal: journal/design/security.md.
-    /// On nodes: a file with the token that may only read, unless EMBANK_READER_TOKEN holds it
+    /// On nodes: a file with the token that may only read, in place of EMBANK_READER_TOKEN
     #[arg(long, env = "EMBANK_READER_TOKEN_FILE", value_name = "FILE")]
     pub reader_token_file: Option<PathBuf>,
     // TLS is off by default. Gain: secret links, and proof of the node to its caller. The gain is not

@@ -80,6 +80,7 @@ impl Credentials {
     /// Reads the files.
     pub fn load(&self) -> Result<Security> {
         let Self { token, token_file, tls_ca, namespace } = self.clone();
+        let token_file = token_file.filter(|_| token.is_none());
         let loaded = SecurityArgs { token_file, tls_ca, ..SecurityArgs::default() }.load();
         let security = loaded.and_then(|it| token.iter().try_fold(it, |it, token| it.with_token(token)));
         security.map(|it| it.in_namespace(namespace)).map_err(|why| Error::Invalid(why.to_string()))
