@@ -68,6 +68,9 @@ def test_a_cluster_loses_nothing_and_then_tolerates_two_losses(
     )
     stack.enter_context(cluster)
     python(EARLIER, users.__file__, "fill", cluster.address, cwd=tmp_path)
+    # Release 0.4 has no third holders.
+    if has_archives := how == signal.SIGKILL and "tolerate" in cluster.status():
+        cluster.run("tolerate", 2)
     cluster.servers[0].kill()
     cluster.servers[0].start()
     cluster.wait_until_redundant()
@@ -93,7 +96,7 @@ def test_a_cluster_loses_nothing_and_then_tolerates_two_losses(
 
     assert_nothing_is_lost()
     assert any(it["usage"]["rows_on_disk"] for it in client.status()["servers"])
-    assert client.status()["tolerates_now"] == 1
+    assert client.status()["tolerates_now"] == 1 + has_archives
 
     cluster.new_server().start()
     cluster.run("tolerate", 2)
@@ -108,7 +111,7 @@ def test_a_cluster_loses_nothing_and_then_tolerates_two_losses(
     cluster.wait_until_redundant()
     assert_same(users.step(client), tmp_path / "stepped")
     check_the_files(client, tmp_path)
-    users.train_in_windows(client)
+    write.train_in_windows(cluster.address, "upgraded")
 
 
 def check_the_files(client: embank.Client, folder: Path) -> None:

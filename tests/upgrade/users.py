@@ -2,7 +2,6 @@
 
 import shutil
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -17,27 +16,6 @@ COUNTED = np.arange(256)
 def fill(client: embank.Client) -> None:
     write.use_everything(client, HERE, HERE / "scratch")
     client.table("counted", 2, optimizer=embank.Sgd(1.0), init=embank.Zeros())
-    if hasattr(embank.Staleness(), "stride"):
-        train_in_windows(client)
-
-
-def train_in_windows(client: embank.Client) -> None:
-    from jobs.windows import LEASED, TABLES, Sum, Trainer
-
-    def run(host: int) -> None:
-        with embank.connect(client.address) as own:
-            tables = [own.table(f"windows-{dim}", dim, optimizer=it, staleness=LEASED) for dim, it in TABLES]
-            options = {"all_reduce": lambda it: add_up(host, it), "skip_ramp": True}
-            with own.job("in-windows", tables, host=host, hosts=2, **options) as job:
-                trainer = Trainer(host, 2, job, options["all_reduce"])
-                for trainer.step in range(60):
-                    job.step(trainer.updates())
-                job.drain()
-                assert job.stats().steps_in_windows > 40
-
-    add_up = Sum(2)
-    with ThreadPoolExecutor(2) as pool:
-        list(pool.map(run, range(2)))
 
 
 def count(client: embank.Client) -> None:

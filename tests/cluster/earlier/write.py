@@ -14,6 +14,8 @@ From format 8 on, the cluster has an `int16` table and rows on disk, and its log
 
     saves/        Three saves of a PyTorch job: one that waited, one in the background and one without rows.
     versions/     Two versions of that job's model. The second also removes rows.
+
+From format 10 on, the logs also have a job in windows, and one with leases that is old enough to be measured.
 """
 
 import os
@@ -23,6 +25,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -52,7 +55,7 @@ TABLES = {
 WIDTHS = {"wide": 64, "wide-too": 64, "odd": 19}
 NAMES = *TABLES, "loaded"
 COLD_ROWS, COLD_DIM, LITTLE_MEMORY = 4000, 1024, ["--memory", "14MB"]
-HAS_FORMAT_8 = hasattr(embank, "saves")
+HAS_FORMAT_8, HAS_FORMAT_10 = hasattr(embank, "saves"), hasattr(embank.Staleness(), "stride")
 
 Arrays = dict[str, np.ndarray]
 
@@ -174,6 +177,32 @@ def train_wide_tables(address: str, hosts: int) -> None:
         list(pool.map(run, range(hosts)))
 
 
+def train_in_windows(address: str, name: str, stride: int = 4) -> None:
+    barrier, given = threading.Barrier(2, timeout=180), [np.zeros(0)] * 2
+
+    def run(host: int) -> None:
+        def all_reduce(floats: np.ndarray) -> None:
+            given[host] = floats.copy()
+            barrier.wait()
+            floats[:] = sum(given)
+            barrier.wait()
+
+        batches = (np.random.default_rng(host).random((220, 32)) ** 6 * len(IDS)).astype(np.int64)
+        with embank.connect(address) as client:
+            staleness = embank.Staleness(stride=stride)
+            table = client.table(name, DIM, optimizer=embank.RowwiseAdagrad(0.05), staleness=staleness)
+            with client.job(name, [table], host=host, hosts=2, all_reduce=all_reduce, skip_ramp=True) as job:
+                for step, ids in enumerate(batches[:200]):
+                    for ahead in range(8 if step else 1, 9):
+                        table.prefetch(batches[step + ahead], ahead)
+                    job.step([(table, ids, table.lookup(ids) - np.float32(step % 3))])
+                job.drain()
+                assert (job.stats().steps_in_windows > 100) == (stride > 0), job.stats()
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(run, range(2)))
+
+
 def push_rows_into_extents(client: embank.Client, folder: Path) -> None:
     """A replica saves its rows once its log is long. These zeros take no room in the archive."""
     filler = client.table("filler", dim=1024, optimizer=embank.Sgd(1.0), init=embank.Zeros())
@@ -272,6 +301,9 @@ def use_everything(client: embank.Client, out: Path, scratch: Path) -> None:
         fill_beyond_memory(client)
     for hosts in 1, 2:
         train_wide_tables(client.address, hosts)
+    if HAS_FORMAT_10:
+        train_in_windows(client.address, "windows")
+        train_in_windows(client.address, "leases", stride=0)
 
 
 def write(out: Path, scratch: Path) -> None:
