@@ -37,6 +37,7 @@ It tries full packets on another connection every 30 s, and then changes back. O
 
 The case that showed the bug now passes. With large packets dropped towards the trainer or both ways, the tests take 10 to 13 s with their set-up, and no shard moves.
 They turn the kernel's batching of packets off, since a filter otherwise takes a batch of small packets for a large one.
+In one run with TLS, a push got through after 8.9 s. The connection stayed small for the next 32 s, and had full packets again within 32 s of the path's repair.
 
-**What stays.** The first connection must time out, which takes 4 s and one more for each 250 kB that it was sending. So a first push of over 14 MB to one server outlasts the default `timeout`.
+**What stays.** The first connection must time out, which takes 4 s and one more for each 250 kB that it was sending. We expected a first push of 14 MB to outlast a `timeout` of 28 s, but pushes of 14 and 52 MB got through, in runs of 18 to 39 s. We did not trace why.
 An operator's and a reader's connections, and those to coordinators, do not fall back. The status does not warn. We did not measure what small packets cost, nor repeat the table above.

@@ -144,7 +144,7 @@ Twelve real servers with rows kept in memory did the same after both full copies
 
 | Need | What there is |
 |---|---|
-| Something reads a base | The scrub reads its files daily, and the archive loads them once in 3.5 to 7 days. A restart begins both anew, and a load is skipped while the server lacks the memory |
+| Something reads a base | The scrub reads its files daily, and the archive loads them once in 3.5 to 7 days. A restart begins both anew, and a load is skipped while the server lacks the memory. On real servers with `--scrub-period 2`, the archive was scrubbed, and loaded every 10 s |
 | Five members of etcd | Only the guide asked for them. A coordinator now counts etcd's voters, and the status and an alert ask for five |
 | A `timeout` that outlasts the loading | The example and the Kubernetes job had the default of 60 s. Both now take `--timeout`, and the job passes 900 |
 

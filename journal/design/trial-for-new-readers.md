@@ -3,7 +3,7 @@
 ## The problem
 
 A server learns that a reader is slow only a second after it has given it room for its reply. So a new trainer's first large lookup drew lots with every slow reader that was as new.
-With 96 other jobs behind one link of 50 Mbit/s, most first lookups of 1.5 MB on a sound link were still waiting after 12 s.
+With 96 other jobs behind one link of 50 Mbit/s, a first lookup of 1.5 MB on a sound link waited for over 4 s.
 
 ## The options
 
@@ -20,6 +20,7 @@ That is the test that a real reply would have been. A connection that fails gets
 ## The result
 
 In the same case the first of 16 lookups took 1.2 s, which is the time until any reader shows itself slow, and the others at most 0.11 s. That is one run on busy cores.
-A slow connection is sent what it takes in a second and what its kernel buffers hold. We did not measure what that costs the slow jobs.
+A slow connection is sent what it takes in a second and what its kernel buffers hold.
+That cost the slow jobs nothing that two runs could show: 32 lookups of 8 MB through 100 Mbit/s took 30.8 and 32.9 s, against 33.3 and 30.4 before. The new build had assertions on, and the old one did not.
 
-Our first filler was a struct with an empty list and some zeros. The encoder wrapped it in the field that holds the replies, so hosts took it for a broken reply and hung up. The figure of 12 s above is of that build, in which no trial could succeed.
+Our first filler was a struct with an empty list and some zeros. The encoder wrapped it in the field that holds the replies, so hosts took it for a broken reply and hung up. Only the case on real trainers showed that.
