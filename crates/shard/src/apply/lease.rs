@@ -141,11 +141,12 @@ pub(crate) struct UsageLayout {
 }
 
 impl UsageLayout {
-    /// A row that rests for over a million steps seems to have rested for less, which can only shorten its next lease.
+    /// A row that rests for over half a million steps seems to have rested for less, which can only shorten its next lease.
+    /// The other half of the numbers are of steps that lie ahead, since a restarted job may go back.
     pub const PLAIN: Self = Self {
         step_mask: (1 << STEP_BITS) - 1,
         gap_always_believed: 0,
-        longest_gap: (1 << STEP_BITS) - 1,
+        longest_gap: 1 << (STEP_BITS - 1),
         kept_mask: 0,
     };
     /// For a round that gives each row its [sketch](RowUsage::with_sketch).

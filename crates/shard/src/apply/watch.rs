@@ -190,7 +190,8 @@ impl Shard {
     /// In order of id.
     fn measured_tables(&self, round: &Round) -> Vec<MeasuredTable<'_>> {
         let (pushed_rows, stride) = (count_rows(&round.pushes), round.window.as_ref().map(|it| it.stride));
-        let trained = self.histories.measured().filter(|&(id, _)| round.rates.contains(id));
+        // At a rate of 0 rows take no step that a host could miss, and their gradients keep asking for one.
+        let trained = self.histories.measured().filter(|&(id, _)| round.rates.get(id) > Some(0.0));
         let measure = |(id, history): (TableId, &RoundHistory)| {
             let table = self.table(id).ok()?;
             Some(MeasuredTable {

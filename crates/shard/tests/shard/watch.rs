@@ -168,6 +168,17 @@ fn tables_of_one_row_each_share_a_verdict() {
 }
 
 #[test]
+fn a_table_that_a_rate_of_zero_has_frozen_is_not_measured() {
+    let mut job = Job::new(Staleness::default());
+    for _ in 0..428 {
+        let mut part = job.next_part(moods);
+        part.tag.as_mut().unwrap().rates = Rates::all(0.0);
+        job.log(part);
+    }
+    assert!(job.has_slack() && job.measured_rounds() == 0);
+}
+
+#[test]
 fn a_drain_is_not_measured() {
     let mut job = Job::new(Staleness::default());
     job.train(130, moods);
@@ -235,6 +246,8 @@ fn an_earlier_releases_round_keeps_28_bits_of_its_step_and_todays_20() {
     assert_eq!(last_move(Round::RULES, &[4, MILLION / 2 + 4]).0, (MILLION / 2) as f32);
     for rules in [4, Round::RULES] {
         assert_eq!(last_move(rules, &[900, 4]), (1.0, 4), "a new job counts from 0 again");
+        let pause = last_move(rules, &[MILLION + 900, MILLION + 4]).0;
+        assert_eq!(pause, 1.0, "or goes back a little");
     }
 }
 
