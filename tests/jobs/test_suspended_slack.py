@@ -6,6 +6,7 @@ import numpy as np
 
 import embank
 from harness import Cluster
+from known_issues import expect, known_issue
 
 ROWS, DIM, SHARDS = 400, 8, 4
 # Shards begin to measure in step 128, and need 32 rounds for a verdict.
@@ -82,3 +83,38 @@ def test_a_checkpoint_keeps_a_measurement_and_a_suspension(tmp_path):
             client.restore(tmp_path, overwrite=True)
             assert train(client.address, f"again-{end}", steps) == expected
             client.restore(tmp_path, overwrite=True)
+
+
+@known_issue("The default slack can be suspended where it does no harm")
+def test_independent_samples_with_little_noise_keep_their_slack():
+    """The README's data. A row's gradients agree from step to step, although no sample depends on another."""
+
+    def logits_and_labels(rows, ids):
+        return rows.sum((1, 2)) / 2, (ids > 500).mean(1)
+
+    def run(address, host):
+        batches = np.random.default_rng(host).integers(1000, size=(402, 256, 4))
+        with embank.connect(address) as client:
+            table = client.table("bags")
+            with client.job("job", [table], host=host, hosts=2) as job:
+                for ids, later in zip(batches, batches[2:], strict=False):
+                    rows = table.lookup(ids)
+                    table.prefetch(later, 2)
+                    logits, labels = logits_and_labels(rows, ids)
+                    errors = 1 / (1 + np.exp(-logits)) - labels
+                    job.step([(table, ids, np.ones_like(rows) * errors[:, None, None].astype(np.float32))])
+                job.drain()
+                return table.stats().rows_without_slack
+
+    def outcome(slack):
+        with embank.local(shards=SHARDS) as client, ThreadPoolExecutor(2) as pool:
+            settings = {"init": embank.Normal(std=1), "staleness": embank.Staleness(slack=slack)}
+            table = client.table("bags", dim=DIM, optimizer=embank.Adagrad(0.05), **settings)
+            without_slack = sum(pool.map(run, [client.address] * 2, range(2)))
+            ids = np.random.default_rng(9).integers(1000, size=(50_000, 4))
+            logits, labels = logits_and_labels(table.read(ids)[0], ids)
+            return np.mean(np.logaddexp(0, logits) - labels * logits), without_slack
+
+    (loss, without_slack), (loss_with_slack, _) = outcome(None), outcome(0.045)
+    assert loss_with_slack / loss - 1 < 0.0005
+    expect(without_slack == 0, f"{without_slack} rows had no slack")
