@@ -41,3 +41,8 @@ In one run with TLS, a push got through after 8.9 s. The connection stayed small
 
 **What stays.** The first connection must time out, which takes 4 s and one more for each 250 kB that it was sending. We expected a first push of 14 MB to outlast a `timeout` of 28 s, but pushes of 14 and 52 MB got through, in runs of 18 to 39 s. We did not trace why.
 An operator's and a reader's connections, and those to coordinators, do not fall back. The status does not warn. We did not measure what small packets cost, nor repeat the table above.
+
+## The attack
+
+Someone else dropped large packets under a job of four ranks in windows, and mended the path, twice in each of three runs. The runs dropped them both ways with TLS, from all servers to all hosts, and towards one server with TLS while that was paused for 3.5 s.
+The job got through 20 more batches within 10 to 18 s, and had full packets again within 28 s of the repair. No rank saw an error, and every update was there once. The one run that was compared had a calm run's bits. Congested links and PyTorch's own connections were not tried.

@@ -137,6 +137,12 @@ While a shard lacked its third holder, no copy on a third machine was spare. So 
 As before, a copy is deleted only after both holders have reported whole rows since it was found unneeded. The price is in the last line: if the disk is full of something else, deleting may not help, and the rows would have been a better start than none after two more losses.
 We first meant to keep just the copies that can be recalled. But a full server stops a synchronous job, so the log never moves past such a copy, and it would have stayed for ever.
 
+**The attack** found no loss. In 11 trials on real servers a learner's or a former third's disk was full. In 8 of them one holder was destroyed, or both were killed, within 2.1 s of that or of the former third's start, and its files stayed. In the other 3 they went. Every row was right afterwards, with the third as the only holder left.
+No loss fell between the verdict and the deletion.
+
+It did find [a loop](../../tests/known_issues/cases/cluster/third_holder_is_copied_again_and_again.py), which is open. If the log that a copy has to keep outgrows the disk, the files go and the same server is chosen again at once: 16 times in 50 s at worst, with 11 times the shard's rows sent.
+That is still the smaller evil. In one pair of runs with three shards and one tight disk, the earlier build refused writes until the trainer gave up. This one deleted a copy once, held a write up for at most 0.9 s, and became whole.
+
 **At 75% of the memory,** which the sizing guide allows, twelve simulated servers with 48 shards and archives lost each of eleven pairs. Every shard had three holders again within 5 s, and the fullest server used 88% to 92%.
 Twelve real servers with rows kept in memory did the same after both full copies of a shard were destroyed, on a table of 100 MB. Disks were ample in both, so the guide's sizes for disks were not checked.
 
@@ -157,7 +163,7 @@ The bound on the log, the regular load and the roles after a restart [came later
 - **A base is scrubbed, but not loaded on a schedule.** Checksums show that its bytes are those that were written, and not that a new release replays its log to the same bits. `embank tolerate ADDRESS 2 --full-copies 3` loads them all.
 - **A restart shuffles roles.** The archives of a stopped server's shards load, and it returns as their archive. Balancing then swaps some back. No row is sent unless a base falls due, but each swap is a load.
   A holder that turns archive also counts all that it has logged as its log, so it usually takes a new base at once. Waiting for a server that is only restarting would cure both.
-- **A change of epoch abandons a base that is arriving,** and nothing slows writes for an archive whose log grows meanwhile. `--max-replay` therefore bounds when a base begins, and not the log.
+- **A change of primary abandons a base that is arriving.** Through other changes of epoch it [goes on](interrupted-copies.md). `--max-replay` bounds when a base begins, and not the log.
 - **An archive on a full disk cannot make room,** since a new base must be whole before the old one goes. It leaves if another server has room. Otherwise writes are refused until someone frees disk or tolerates one loss.
 - **Room for the second base is checked only when an archive is placed.** The time of a base goes by the primary's spare disk, until the archive's own is nearly gone.
 - **An archive that is the last holder loads whether or not its server has the memory.** With the default `--min-in-memory` it leaves rows on disk.

@@ -24,3 +24,8 @@ A slow connection is sent what it takes in a second and what its kernel buffers 
 That cost the slow jobs nothing that two runs could show: 32 lookups of 8 MB through 100 Mbit/s took 30.8 and 32.9 s, against 33.3 and 30.4 before. The new build had assertions on, and the old one did not.
 
 Our first filler was a struct with an empty list and some zeros. The encoder wrapped it in the field that holds the replies, so hosts took it for a broken reply and hung up. Only the case on real trainers showed that.
+
+## The attack
+
+Someone else had 32 jobs look up 4 MB each through 50 Mbit/s, in three runs: with TLS, with TLS and the slow readers paused for over 3 s soon after they began, and paused without TLS.
+Every lookup ended with the right values, and no first lookup on the sound link took a second. The slow link carried 1.24 to 1.36 times the rows' bytes, against 1.24 in one run of the earlier build. These runs did not count the trials.
