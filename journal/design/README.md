@@ -198,6 +198,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [long-rounds-under-faults](long-rounds-under-faults.md): the model, simulator and audit of windows, the faults that they found, and the planted bugs.
 - [long-rounds-measured](long-rounds-measured.md): windows, cheaper rows and the scoreboard timed against 0.4.0, with each mark met or missed.
 - [news-in-windows](news-in-windows.md): why lookups in windows waited for the open round, and the timer that renews their news.
+- [attack-on-the-suspension](attack-on-the-suspension.md): what broke and what held when the suspension of the slack was tried on real processes, and where it fires for nothing.
 - [lanes-in-windows](lanes-in-windows.md): where a host's CPU goes in windows, the changes that gained a little, and those that gained nothing.
 - [earned-stride](earned-stride.md): how few hot rows suffice, two measures of the lag that sends a job out of windows, and the traffic that the chosen one misses.
 - [tagged-visits](tagged-visits.md): why leases and late rows harm visits with long bags, the changes that did not cure it, and a simulated one that does.
