@@ -4,7 +4,7 @@
 And visits that are spread over all hosts [failed the gate](long-rounds-gate.md), the more so the fewer rows could be hot. So the cap had to fall, and such traffic had to leave windows.
 
 **The result.** The cap is 65,536 floats, which is 1,024 rows of 64. Shards estimate a job's *lag* from their counts, and a job with too much of it goes back to a round in every step.
-That cures the visits that we knew. **It misses two of three traces that we wrote afterwards, and it sends out one standing line that did no harm.** A measure from gradients would have caught both traces, and is the next step.
+That cures the visits that we knew. **It misses two of three traces that we wrote afterwards, and it sends out one standing line that did no harm.** [A measure from gradients](tagged-visits.md#on-real-servers) has since cured both traces, and fickle sessions too. The figures below predate it.
 
 Rises are in percent of held-out log loss over synchronous training, and the gate is 0.05. The simulator is that of the gate's entry, with 32 shards, an exact wire and one seed.
 
@@ -102,4 +102,4 @@ The lines with one seed gave the first gate's loss to within 0.005, so their oth
 - **`tagged visits`** has one visit's row beside 60 tags, which dilute its lag and move with it. This is at its best rate. Most of the harm is there without windows too, so the leases have [the same blind spot](tagged-visits.md).
 
 The measure from gradients is 10% on the first and 4.4% on the second, against at most 0.7% on `shop`, `ads`, `clicks`, `longtail`, `news`, `rides`, `search` and `tutor` with 1,024 hot rows or more.
-**So choosing counts was a mistake that our own family of visits could not show.** The trainers could take that measure with no new state on the shard, if answers also told a sample of cold rows exactly. That was not built.
+**So choosing counts was a mistake that our own family of visits could not show.** The trainers could take that measure with no new state on the shard, if answers also told a sample of cold rows exactly. That was not built, and [the shards now take such a measure](tagged-visits.md#what-was-built).

@@ -138,8 +138,8 @@ class Staleness:
     Attributes:
         slack: How long the hosts of a job may add up a mature row's gradients before the row takes a step.
             More saves traffic and costs quality, and 0 is exact, synchronous training. By default it is 0.045
-            under both kinds of Adagrad, and otherwise no row waits. Shards suspend that default while
-            gradients show that it harms the model, but never a slack that you give. An explicit 0, or a bound
+            under both kinds of Adagrad, and otherwise no row waits. Shards suspend that default while a
+            synchronous job's gradients show harm, but never a slack that you give. An explicit 0, or a bound
             that implies it, also makes the exact `wire` the default. A job of one host is exact in any case.
         read_bound: The most optimizer steps that a row returned by `lookup` may lack.
         write_bound: The most updates of one row that a trainer may hold unacknowledged.
