@@ -240,7 +240,7 @@ impl Mode {
                 Self::Admission,
                 Self::Objections,
                 Self::Restarts,
-                Self::FreeRunning,
+                Self::Repeatable,
                 Self::Repeatable,
             ],
             _ => return self,

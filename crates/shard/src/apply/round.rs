@@ -115,7 +115,7 @@ impl Shard {
             let turn = step.unwrap_or_default();
             (window.elected, window.lag) = self.elect(&nominees, &round.rates, turn, window.stride);
         }
-        if !is_drain && !round.is_exact {
+        if step.is_some() && !is_drain && !round.is_exact {
             round.echo = self.echo_of(&round);
         }
         round

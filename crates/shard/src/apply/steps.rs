@@ -56,7 +56,8 @@ impl<'a> Stepper<'a> {
                 (calendar, 1) => calendar.with_limit(table.retention.max_rows.is_some()),
                 (calendar, _) => calendar,
             };
-        let (layout, sample) = match (terms.rules, Sample::of(table, history, terms.pushed_rows)) {
+        let sample = terms.step.and_then(|_| Sample::of(table, history, terms.pushed_rows));
+        let (layout, sample) = match (terms.rules, sample) {
             (..5, _) => (UsageLayout::EARLIER, None),
             (_, None) => (UsageLayout::PLAIN, None),
             (_, sample) => (UsageLayout::SKETCHED, sample),

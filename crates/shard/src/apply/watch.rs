@@ -6,6 +6,7 @@
 //!
 //! Now and then a shard *measures* a table's rounds, until it is sure on which side of a limit the echo lies. Above it,
 //! every row is urgent and due in every step, for some thousands of steps. A slack that the user has given is left alone.
+//! So are the rounds of free-running jobs, whose models were no better with less slack.
 //!
 //! A sampled row keeps a [`StepSketch`] of its latest step in its header. The primary multiplies those with a round's
 //! gradients and logs the sums, because a replay over a fuzzy scan could not see them. So the verdict follows from the log.

@@ -188,6 +188,15 @@ fn a_drain_is_not_measured() {
     assert_eq!(job.measured_rounds(), 2);
 }
 
+#[test]
+fn nor_is_a_free_running_round() {
+    let mut job = Job::new(Staleness::default());
+    job.train(130, moods);
+    let part = job.next_part(moods);
+    let is_measured = |step| job.logged.shard.round_of(step, HOSTS, vec![part.clone()]).echo.is_some();
+    assert_eq!([Some(Step(130)), None].map(is_measured), [true, false]);
+}
+
 /// A copy that takes over must log what the primary would have.
 #[test]
 fn a_fuzzy_scan_amid_a_measurement_and_the_log_since_give_the_same_echo_and_verdict() {
