@@ -141,4 +141,4 @@ A prune that had listed the folder before a pin appeared, and deleted after the 
 | Each side writes a file, and then looks for the other's | Kept. A prune that drops a version takes a write, a listing and a removal more |
 
 The notice of a prune that was killed stays until its versions have gone, and they cannot be pinned meanwhile. Readers may see a refused pin for a moment.
-After a failed publication a prune goes on even if the store takes no notice, or a full store would stay full. A pin that such a store does take in that moment is not safe.
+At first, the prune after a failed publication went on if the store refused its notice, so that a full store would get room. But a store may refuse the publisher and take the operator's pin. Now such a prune removes only the files that no version needs. If not even an empty file fits after that, its warning says which files to delete by hand.

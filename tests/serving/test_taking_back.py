@@ -122,6 +122,29 @@ def test_a_pin_that_a_prune_overtakes_leaves_the_earlier_pin(on_s3):
     model.check(reader)
 
 
+def test_a_prune_whose_notice_is_refused_removes_only_what_no_version_needs(on_s3):
+    store, model = on_s3
+    first, second, _ = (model.publish(full=True) for _ in range(3))
+    store.objects[litter := f"served/files/{model.latest + 1}-0badc0de-00000-0000.rows"] = b"of a killed one"
+    store.fault = lambda method, key, _: 403 if method == "PUT" and "/pin-" not in key else None
+    pins = before_request(
+        store,
+        lambda method, text: method == "DELETE" and ("served/version-" in text or litter in text),
+        lambda: run_embank("pin", model.url, first, env=store.env),
+    )
+    with pytest.raises(embank.FileError):
+        model.publish(keep=1)
+    assert [it.returncode for it in pins] == [0] and litter not in store.objects
+    assert Reader(model.url).versions == [first]
+    model.check(Reader(model.url, version=second))
+
+    del store.objects[f"served/version-{second}.json"]  # As the warning says.
+    with pytest.raises(embank.FileError):
+        model.publish(keep=1)
+    assert not [it for it in store.objects if f"files/{second}-" in it]
+    model.check(Reader(model.url))
+
+
 def test_the_notice_of_a_prune_that_was_killed_goes_with_its_versions(model):
     first, second = model.publish(), model.publish()
     (notice := model.url / f"pruning-{first}-{first}-00000000").touch()

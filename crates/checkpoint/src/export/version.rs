@@ -216,10 +216,10 @@ impl Version {
         // A later version has inherited its older files by way of this one.
         let oldest = kept.first().map(|&(number, _)| Self::read(location, number)).transpose()?;
         let earlier = earlier.iter().map(|it| it.0).collect();
-        let pinned = remove_unless_pinned(location, files, earlier, !failed.is_empty())?;
-        let pinned = pinned.into_iter().map(|it| Self::read(location, it)).collect::<Result<Vec<_>>>()?;
+        let spared = remove_unless_pinned(location, files, earlier)?;
+        let spared = spared.into_iter().map(|it| Self::read(location, it)).collect::<Result<Vec<_>>>()?;
         let needed =
-            BTreeSet::from_iter(oldest.iter().chain(&pinned).flat_map(Self::files).map(|file| &file.name));
+            BTreeSet::from_iter(oldest.iter().chain(&spared).flat_map(Self::files).map(|file| &file.name));
         let taken = taken_numbers(location)?;
         let is_outside_kept = |number: u64| {
             kept.first().is_some_and(|it| number <= it.0)
@@ -235,22 +235,25 @@ impl Version {
     }
 }
 
-/// Removes the manifests with these `numbers` among the location's `files`, and returns those that a pin has spared.
+/// Removes the manifests with these `numbers` among the location's `files`, and returns those that stay.
 ///
-/// A store that `may_be_full` has to get room even if it takes no notice. It then takes no pin either.
+/// All stay if the store refuses the notice, since it may yet take a pin.
 fn remove_unless_pinned(
     location: &Location,
     mut files: Vec<FileInfo>,
     numbers: BTreeSet<u64>,
-    may_be_full: bool,
 ) -> Result<BTreeSet<u64>> {
     let mut unwanted = &numbers - &spared_among(&files);
     let own = unwanted.first().zip(unwanted.last()).map(|(&first, &last)| PruneNotice::new(first, last));
     if let Some(notice) = &own {
-        match location.publish(&notice.name, Default::default()) {
-            Err(error) if !may_be_full => return Err(error),
-            _ => files = location.list("")?,
+        if let Err(why) = location.publish(&notice.name, Default::default()) {
+            tracing::warn!(
+                "old versions stay in {location} for now: {why}. If it is full, delete the version-*.json of \
+                 those that are not needed, and the next publication removes their files"
+            );
+            return Ok(numbers);
         }
+        files = location.list("")?;
         unwanted = &unwanted - &spared_among(&files);
     }
     unwanted.iter().try_for_each(|&it| location.remove(&Version::name(it)))?;
