@@ -142,13 +142,31 @@ def stop_amid_a_window(folder, steps, table, _rank):
         return embank.torch.resume(folder, state_of(Run(client, **plain)), tables="skip ahead").steps_ahead
 
 
-@pytest.mark.parametrize("steps", range(20, 20 + STRIDE))
-def test_skipping_ahead_passes_the_steps_since_the_last_turn_of_any_shard(tmp_path, steps):
+def get_a_stride_after_the_save(folder, steps, table, _rank):
+    """Neither the save nor a note of the job knows of it, as with all that earlier releases wrote."""
+    with connect(table.client.address) as client:
+        run = Run(client, name="late", staleness=embank.Staleness(stride=0))
+        run.train(run.batches(1))
+        embank.torch.save(folder, state_of(run))
+    with connect(table.client.address) as client:
+        (run := Run(client, name="late")).train(islice(run.batches(100), steps))
+        assert run.strides[-1] == STRIDE
+    with connect(table.client.address) as client:
+        return embank.torch.resume(
+            folder, state_of(Run(client, name="late")), tables="skip ahead"
+        ).steps_ahead
+
+
+@pytest.mark.parametrize(
+    ("story", "steps"),
+    [*((stop_amid_a_window, it) for it in range(20, 20 + STRIDE)), (get_a_stride_after_the_save, 22)],
+)
+def test_skipping_ahead_passes_the_steps_since_the_last_turn_of_any_shard(tmp_path, story, steps):
     with (
         Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
         embank.connect(cluster.address) as client,
     ):
-        work = partial(stop_amid_a_window, tmp_path / "save", steps)
+        work = partial(story, tmp_path / "save", steps)
         assert all(
             steps <= it <= steps + 2 * STRIDE for it in on_ranks(2, work, client.table("unused", 1), tmp_path)
         )

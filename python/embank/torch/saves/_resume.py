@@ -26,7 +26,7 @@ from embank.torch.modules._table_module import live_modules
 from embank.torch.prefetching._prefetch import prefetches_in, skip
 from embank.torch.prefetching._read_ahead import drop_read_ahead
 from embank.torch.ranks import _sharded
-from embank.torch.ranks._job import family_of, open_jobs_of, refuse_first_rank_alone
+from embank.torch.ranks._job import family_of, longest_stride, open_jobs_of, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank
 from embank.torch.saves._announcement import announce_at_first_step
@@ -330,7 +330,9 @@ class _Resuming:
     def keep_going(self, later: Sequence[Trainer], *, skips: bool) -> int:
         """Returns how many steps the rows are ahead. The ``later`` programs have trained them too."""
         families = [*self._saved.get("families", ()), *(family for it in later for family in it.families)]
-        stride = max(1, self._saved.get("stride", 0), *(it.stride for it in later))
+        # The tables may have got their stride since the save, and earlier releases recorded none.
+        recorded = self._saved.get("stride", 0), *(it.stride for it in later)
+        stride = max(1, *recorded, *self._ranks.gather(longest_stride(tables_of(self._banks()))))
         self._visit.may_be_ahead, loaded = True, self._visit.loaded
         models = banks_in(models_in(self._targets))
         self._ranks.on_all(lambda: self._deliver_held_steps(families), is_long=True)
