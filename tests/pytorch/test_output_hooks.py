@@ -95,6 +95,12 @@ def hook_for_any(model, outputs, note):
     return torch.autograd.graph.register_multi_grad_hook(weights, lambda it: note([it]), mode="any")
 
 
+def hook_for_any_without_a_module(model, outputs, note):
+    """PyTorch's wrapper then passes for a function of its own."""
+    weights, function = [model.second.weight], (lambda it: note([it])).__call__
+    return torch.autograd.graph.register_multi_grad_hook(weights, function, mode="any")
+
+
 def accumulator(module):
     return torch.autograd.graph.get_gradient_edge(module.weight).node
 
@@ -110,7 +116,15 @@ def hook_after_the_node(model, outputs, note):
 @without_steps
 @pytest.mark.parametrize("used", [[[0]], [[0], [1]], [[1], [0]], [[0, 1]]], ids=str)
 @pytest.mark.parametrize(
-    "register", [hook_for_all, hook_for_outputs, hook_for_any, hook_before_the_node, hook_after_the_node]
+    "register",
+    [
+        hook_for_all,
+        hook_for_outputs,
+        hook_for_any,
+        hook_for_any_without_a_module,
+        hook_before_the_node,
+        hook_after_the_node,
+    ],
 )
 def test_no_hook_of_a_table_runs_in_a_pass_that_does_not_use_it(client, register, used):
     for model in Pair(), convert(Pair(), client, optimizer=embank.Sgd(0.1)):

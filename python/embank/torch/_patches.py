@@ -128,6 +128,28 @@ def allow_in_foreach_operations(kind: type[torch.Tensor]) -> None:
     _foreach_utils._foreach_supported_types.append(kind)
 
 
+def is_part_of_multi_grad_hook(hook: object) -> bool:
+    """Whether ``register_multi_grad_hook`` has made it for one tensor, and waits for the others' too.
+
+    Under ``mode="any"`` it makes a wrapper, which waits for none.
+    """
+    return (
+        inspect.isfunction(hook)
+        and hook.__module__ == "torch.autograd.graph"
+        and not hasattr(hook, "__wrapped__")
+    )
+
+
+def wrap_function_of_multi_grad_hook(part: Any, wrap: Callable[[Any], Any]) -> None:
+    """Changes that one hook, and only its closure leads to the program's function.
+
+    A PyTorch that keeps it elsewhere is left as it is, and may call it with nothing but ``None``.
+    """
+    cell = dict(zip(part.__code__.co_freevars, part.__closure__ or (), strict=True)).get("fn")
+    if cell is not None and callable(cell.cell_contents):
+        cell.cell_contents = wrap(cell.cell_contents)
+
+
 def torchrec_tracker_search(tracker: type) -> Patch:
     """A delta tracker would leave embank's tables out. Its class depends on TorchRec's release."""
     return Patch(f"{tracker.__module__}:{tracker.__qualname__}", "fqn_to_feature_names")

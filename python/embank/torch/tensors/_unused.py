@@ -13,6 +13,8 @@ from typing import Any
 
 from torch import Tensor
 
+from embank.torch._patches import is_part_of_multi_grad_hook, wrap_function_of_multi_grad_hook
+
 
 class OnEveryPass:
     """Marks a node's hook that is called in every pass, and must not be wrapped again."""
@@ -26,12 +28,10 @@ class OnEveryPass:
 
 def unless_unused(hook: Any) -> Callable[[Any], Any]:
     """Wraps the hook of an output or a weight, so that a pass without a gradient for that skips it."""
-    if getattr(hook, "__module__", None) == "torch.autograd.graph":
-        # That of `register_multi_grad_hook` waits for a call from every node that the pass reaches. Only the
-        # program's own function, which it then calls with all the gradients, may be left out.
-        for name, cell in zip(hook.__code__.co_freevars, hook.__closure__ or (), strict=True):
-            if name == "fn" and not isinstance(cell.cell_contents, OnEveryPass):
-                cell.cell_contents = _unless_all_none(cell.cell_contents)
+    if is_part_of_multi_grad_hook(hook):
+        # It waits for a call from every node that the pass reaches. Only the program's own function, which it
+        # then calls with all the gradients, may be left out.
+        wrap_function_of_multi_grad_hook(hook, _unless_all_none)
         return hook  # type: ignore[no-any-return]
 
     @wraps(hook)
@@ -46,9 +46,7 @@ def spare_hooks_of(node: Any) -> None:
     for register in node.register_prehook, node.register_hook:
         with register(OnEveryPass(lambda *_: None)) as handle:  # Only a handle leads to the node's hooks.
             hooks = handle.hooks_dict_ref()
-        hooks.update(
-            {key: _unless_all_none(it) for key, it in hooks.items() if not isinstance(it, OnEveryPass)}
-        )
+        hooks.update({key: _unless_all_none(it) for key, it in hooks.items()})
 
 
 def _unless_all_none(hook: Callable[..., Any]) -> OnEveryPass:
