@@ -61,8 +61,9 @@ BOTH_WAYS_FROM_THE_TRAINER = """
     subprocess.run(hosts[primary].command("ip link set eth0 gso_max_segs 1".split()), check=True)
     rule = f"ip saddr {hosts[primary].address} {sys.argv[2]}"
     chain = "add table ip faults; add chain ip faults arriving { type filter hook input priority 0; }"
-    subprocess.run(["nft", f"{chain}; add rule ip faults arriving {rule}"], check=True)
-    if "both" in sys.argv[3:]:
+    if sys.argv[3] != "from the trainer":
+        subprocess.run(["nft", f"{chain}; add rule ip faults arriving {rule}"], check=True)
+    if sys.argv[3] != "to the trainer":
         hosts[primary].filter([types.SimpleNamespace(address=OPERATOR)], sys.argv[2])
     add_one()
     assert (table.read(np.arange(200))[0] == 2).all()
@@ -91,6 +92,6 @@ def test_a_server_that_the_trainer_cannot_reach_stops_leading(tmp_path: Path) ->
     run_on_hosts(FROM_THE_TRAINER, tmp_path, "drop")
 
 
-@pytest.mark.parametrize("directions", ["both", "to the trainer"])
+@pytest.mark.parametrize("directions", ["both", "to the trainer", "from the trainer"])
 def test_a_trainer_gets_through_a_path_that_drops_large_packets(tmp_path: Path, directions: str) -> None:
     run_on_hosts(BOTH_WAYS_FROM_THE_TRAINER, tmp_path, "ip length > 1000 drop", directions)
