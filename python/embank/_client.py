@@ -66,7 +66,7 @@ def connect(
         timeout: The seconds that any one call waits, without progress, before it raises `Unavailable`.
         cache: How this client caches all of its tables. By default `CacheConfig()`.
         token: The cluster's token. By default the contents of `token_file`, or else `EMBANK_TOKEN`.
-        token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`. Setting both variables raises.
+        token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`. Setting both is an error.
         tls_ca: The PEM file of the authority that signed the nodes' certificates. Giving it turns
             TLS on. By default `EMBANK_TLS_CA`; `""` overrides that.
         namespace: Gives the client table and job names of its own, as in `"exp/1234"`. A team's token
