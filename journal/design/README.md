@@ -149,6 +149,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [last-seeds-and-fuzzing](last-seeds-and-fuzzing.md): a cheaper simulator, and what it and the fuzzers found in the final code.
 - [tests-changed-with-the-new-rules](tests-changed-with-the-new-rules.md): a second reading of the tests that were rewritten or deleted.
 - [last-second-reading](last-second-reading.md): two losses in prunes beside partial checkpoints, and three checks that came back.
+- [second-reading-of-the-last-fixes](second-reading-of-the-last-fixes.md): a replay under a late stride, a prune without its notice, and which checks became looser.
 - [tests-changed-with-the-flat-step](tests-changed-with-the-flat-step.md): the same for the new wire, lanes and PyTorch path.
 - [tests-changed-in-the-bug-round](tests-changed-in-the-bug-round.md): the same for the first fixes after 0.3, and what was made strict again.
 - [second-reading-of-0.4](second-reading-of-0.4.md): the same for the later fixes, and for older loosenings.

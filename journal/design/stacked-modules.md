@@ -113,6 +113,6 @@ Hooks on a weight's `AccumulateGrad` node ran in such a pass, as in 0.4.0. A mul
 | Wrap the program's functions, so that they pass over a call with no gradient | Kept, in `tensors/_unused.py` |
 
 The shared node wraps a weight's node hooks only when it has no gradient for that weight. That costs 17 µs for each unused table: 1,196 against 979 µs of the thread's CPU for a backward pass with 13 of 26 in use, as medians of 300 in turn. A pass that uses all pays 1 µs.
-PyTorch's multi-grad hook has to hear of every call, so the function that it keeps in its closure is wrapped instead. That relies on a private name, which a test pins.
+PyTorch's multi-grad hook has to hear of every call, so the function that it keeps in its closure is wrapped instead. That relies on a private name, which a test pins, so it is [listed among the patches](second-reading-of-the-last-fixes.md).
 
 Hooks in C++, and those on an output's `grad_fn`, which is the shared node, still run. The private `_will_engine_execute_node` still counts an unused table.
