@@ -53,11 +53,15 @@ def refuse_export() -> None:
     and lose the error's message.
     """
     if _is_exporting() or _is_tracing():
-        raise WeightError(
-            "an exported or traced program would not hold the rows of embank's tables. If all their "
-            "num_embeddings rows fit in memory, call embank.torch.revert first. Otherwise publish the model, "
-            "and use embank.torch.load_version and embank.torch.export."
-        )
+        raise cannot_export()
+
+
+def cannot_export() -> WeightError:
+    return WeightError(
+        "an exported or traced program would not hold the rows of embank's tables. If all their "
+        "num_embeddings rows fit in memory, call embank.torch.revert first. Otherwise publish the model, "
+        "and use embank.torch.load_version and embank.torch.export."
+    )
 
 
 def may_be_traced() -> bool:

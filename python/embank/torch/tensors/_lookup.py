@@ -10,11 +10,12 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch._subclasses import FakeTensor
 
 from embank import _packed
 from embank._batch import Values
 from embank._packed import Packed
-from embank.torch._tracing import profiled, refuse_capture
+from embank.torch._tracing import cannot_export, profiled, refuse_capture
 from embank.torch.ranks._job import flush_before_read
 
 Ids = NDArray[np.int64]
@@ -91,6 +92,8 @@ def host_ids(input: Tensor) -> Ids:
     if not isinstance(input, Tensor) or input.dtype not in ID_TYPES:
         given = input.dtype if isinstance(input, Tensor) else type(input).__name__
         raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")
+    if type(input) is FakeTensor:  # A strict export of 2.6 may call a module without having traced it.
+        raise cannot_export()
     ids = input.numpy(force=True)
     ids = ids if ids.ndim == 1 else ids.reshape(-1)
     return ids if ids.dtype is INT64 else ids.astype(INT64, copy=False)
