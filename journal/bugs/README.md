@@ -354,6 +354,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)
 - [A failover forgot a dead host](jobs/failover-forgets-a-dead-host.md)
 - [Hot copies counted a flush twice](jobs/flush-counts-twice-in-hot-copies.md)
+- [A step in windows did not count its lost updates](jobs/step-in-windows-hid-its-losses.md)
 - [A large solo flush changed the last bits](jobs/large-solo-flush-changes-the-bits.md)
 - [A pause between two lookups changed the bits](jobs/pause-between-lookups-changes-the-bits.md)
 - [A flush applied held gradients at the latest rate](jobs/flush-applied-held-gradients-at-the-last-rate.md)
@@ -894,7 +895,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [TorchRec's test failed by rounding](testing/torchrec-test-met-a-relus-corner.md)
 - [A test of held room imported too early](testing/test-imported-before-the-disk-was-seen-free.md)
 - [A planted bug of leases was caught only by luck](testing/planted-lease-bug-was-caught-by-luck.md)
-- [The simulator's checker does not allow for the loss of a shard's only whole copy](testing/simulator-missed-a-stated-limit.md)
+- [The simulator's checker did not allow for the loss of a shard's only whole copy](testing/simulator-missed-a-stated-limit.md)
 - [A test timed out in plain PyTorch on busy cores](testing/pytorchs-threads-spun-on-busy-cores.md)
 - [A test of `salvage` met a flush that was half done](testing/salvage-test-met-a-half-done-flush.md)
 - [A test's sound caller was in line when the line jammed](testing/sound-frame-was-in-a-jammed-line.md)

@@ -162,6 +162,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [a-second-newcomer](a-second-newcomer.md): three tasks from the manual alone, their wrong turns, and the cut to 32,000 words.
 - [a-third-newcomer](a-third-newcomer.md): the same tasks on separate servers with tokens, and a token that was silently overridden.
 - [audit-runs](audit-runs.md): the audit's past runs, and their seeds.
+- [final-campaigns](final-campaigns.md): the long runs of every checker on the last code, their cost, and each failure.
 - [plain-use-of-0.3](plain-use-of-0.3.md): the twins, old programs, fresh installs and the new features together.
 - [final-measurements](final-measurements.md): every run behind the page on performance, and the spoilt ones.
 - [earlier-figures](earlier-figures.md): native workers and lost hosts, on earlier code.

@@ -42,10 +42,10 @@ This was the attack on [news by a timer](news-in-windows.md), [the hosts'](lanes
 
 The rig's own flushes had never met a late answer, since it gives a job one fault. Reading had not found the bug either. We had looked for what could make the shared answer stale, and the answer was too new.
 
-In seed 7300665 a shard's copy took 93 of the 120 s allowed, at 1 KiB/s, and the seed passes when given 600 s. The plan with visits has 1,200 rows a table, and lacked the least rate that the other large plans have. It has that now.
+In seed 7300665 a shard's copy took 93 of the 120 s allowed, at 1 KiB/s, and the seed passes when given 600 s. The plan with visits has 1,200 rows a table, and lacked the least rate that the other large plans have. It was given that for a while.
 
-**Seed 7500180 still fails,** with or without the fix. A trainer's hot copy showed a removal, and a lookup 0.7 s later got the earlier version from the cache, which may serve that for D. From the trace, that lookup is the simulator's second thread, which gets no hot copies.
-The real client gives them to every lookup of the job's tables, so we infer that the model is at fault. That was not tried on real processes.
+**Seed 7500180 still failed,** with or without the fix. A trainer's hot copy showed a removal, and a lookup 0.7 s later got the earlier version from the cache, which may serve that for D. From the trace, that lookup is the simulator's second thread, which gets no hot copies.
+The real client gives them to every lookup of the job's tables, so we inferred that the model was at fault. [That was later shown, and both seeds' false alarms were mended](final-campaigns.md#false-alarms-that-were-mended).
 
 One starting server died of SIGHUP, which nothing in embank or the rig sends. We did not find the sender.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The test stages the fault: a worker stays with a primary that is replaced while its lease runs. Four of ten seeds show a lost step, and each must pass without the planted bug.
 
-**What the old search also showed.** `undeclared` seed 2015 fails without the planted bug, as "the cluster does not come to rest". It copies at 1 kB a second, and its drain ends 0.3 s too late for the limit of 120 s, while training goes on. The move began 32 s after the last fault and took 85 s. Neither wait was traced, and the limit is unchanged.
+**What the old search also showed.** `undeclared` seed 2015 fails without the planted bug, as "the cluster does not come to rest". It copies at 1 kB a second, and its drain ends 0.3 s too late for the limit of 120 s, while training goes on. The move began 32 s after the last fault and took 85 s. The move had waited for a rebuild to the drained server, and both were copies at that rate. [The limit now follows the bytes](../../design/final-campaigns.md#false-alarms-that-were-mended).
