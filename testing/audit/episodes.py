@@ -180,6 +180,8 @@ class Episode:
 
     def congest_links(self) -> None:
         """The servers' queues are full and drop packets, but nothing has failed."""
+        # The last step of a planned move shows as `rebuilding` too, and an earlier fault may have begun some.
+        self._cluster.operator.await_end_of_moves()
         with self._congestion():
             self._cluster.operator.watch_for_alarms(_LONG_S + 2)
 

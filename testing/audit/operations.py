@@ -21,6 +21,7 @@ T = TypeVar("T")
 EMBANK = [sys.executable, "-m", "embank"]
 
 _RECOVERY_S = 60.0
+_QUIET_S = 3.0
 _PROBE_S = 10.0
 _COMMAND_S = 120.0
 _BURIED = 512
@@ -80,6 +81,17 @@ class Operator:
                     trouble = str(error)
                 time.sleep(0.3)
             raise NotRecovered(f"after {_RECOVERY_S:g} s: {trouble}")
+
+    def await_end_of_moves(self) -> None:
+        """Returns once no shard has moved for longer than a server that has come back waits for its first."""
+        deadline, last, since = time.monotonic() + _RECOVERY_S, None, 0.0
+        while time.monotonic() < deadline:
+            shards = [(it["epoch"], it["state"]) for it in self.status()["shards"]]
+            if shards != last or any(state == "moving" for _, state in shards):
+                last, since = shards, time.monotonic()
+            elif time.monotonic() > since + _QUIET_S:
+                return
+            time.sleep(0.1)
 
     def await_relief(self, server_id: object) -> None:
         """Returns once no shard's commits wait for that server. If they still do in the end, it notes so."""
