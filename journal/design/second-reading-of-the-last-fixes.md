@@ -1,6 +1,6 @@
 # The second reading of the last fixes
 
-A model that had written none of them read every change of an existing test or checker from `fa3f4db3` to `8016df8f`, and the pending change of the windows' gate. Then it read eight fixes, and tried most on real processes.
+A model that had written none of them read every change of an existing test or checker from `fa3f4db3` to `8016df8f`, and the later change of the windows' gate. Then it read eight fixes, and tried most on real processes.
 
 ## What broke
 
