@@ -54,6 +54,8 @@ CASES = {
         "rebuild": "How long a rebuild takes, and what it costs training",
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
+    "lost_servers": {"lost": "Gigabytes of rows after one loss, two at once, and one each minute"},
+    "operations": {"operations": "Lookups, updates, checkpoints, imports and serving, beside their floors"},
     "sizing": {
         "wear": "Memory for a row, bytes written for a pushed row, peak disk, and the replay",
         "int16": "The speed with rows of 16 bits",
