@@ -84,6 +84,11 @@ def two(cluster: FilledCluster, _: argparse.Namespace) -> Figures:
             server.wait()
             server.spawn()
 
+    # A new holder gets the rows themselves, as an old one has them. The first ones have only a log.
+    for server in list(cluster.servers):
+        cluster.add()
+        cluster.destroy(server)
+        cluster.settle(1)
     with Job(cluster) as job:
         job.calm_speed(10)
         for role, server in zip(("primary", "backup", "archive"), cluster.holders(), strict=True):
