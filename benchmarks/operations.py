@@ -89,15 +89,15 @@ def measure(shape: Shape, client: embank.Client, folder: Path) -> Iterator[tuple
     weights[0] -= 1
     one_row_ms = timed(lambda: write(folder, weights[0]))
     yield "checkpoint-1", timed(lambda: client.checkpoint(saves, **quiet)), one_row_ms
-    yield "restore", timed(lambda: client.restore(saves, overwrite=True, **quiet)), 2 * write_ms
-    table.reopen()
-    lookups_ms(table.lookup)
     yield "export", timed(lambda: client.export("t", str(folder / "export"), **quiet)), write_ms
     yield "publish", timed(lambda: embank.serving.publish(versions, [table], {}, dtype="f32")), write_ms
     began = time.perf_counter()
     reader = embank.serving.Reader(versions)
     yield "load", 1e3 * (time.perf_counter() - began), copy_ms
     yield "serve", lookups_ms(lambda keys: reader.lookup(keys, table="t")), gather_ms
+    yield "restore", timed(lambda: client.restore(saves, overwrite=True, **quiet)), 2 * write_ms
+    table.reopen()
+    lookups_ms(table.lookup)
 
 
 def timed(call: Callable[[], object]) -> float:
