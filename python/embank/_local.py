@@ -32,6 +32,8 @@ _FOR_REAL_CLUSTERS = (
     "EMBANK_WORKER_TOKEN",
     "EMBANK_READER_TOKEN",
     "EMBANK_SHARDS",
+    "EMBANK_TOLERATE",
+    "EMBANK_FULL_COPIES",
 )
 
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
