@@ -380,6 +380,8 @@ def test_a_multiprocessing_child_that_just_returns_flushes(client, new_table, na
 
 def test_a_local_cluster_ignores_settings_that_are_meant_for_a_real_one(monkeypatch):
     monkeypatch.setenv("EMBANK_ETCD", f"http://127.0.0.1:{free_port()}")
+    monkeypatch.setenv("EMBANK_TOLERATE", "2")
+    monkeypatch.setenv("EMBANK_FULL_COPIES", "3")
     monkeypatch.setenv("EMBANK_TLS_CA", "/no/such/file")
     monkeypatch.setenv("EMBANK_TOKEN", "hunter2")
     with embank.local() as client:
