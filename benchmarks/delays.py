@@ -57,9 +57,12 @@ def delay():
     parser.add("--steps", 300)
     parser.add("--model-ms", 43.0)
     parser.add("--flags", "", "more for embank bench, as in --flags='--slack 0.75'")
+    parser.add("--only", "", "the trials whose names contain this, such as 100")
     options = parser.parse(TRIALS)
-    calm = Trial("Undisturbed")
-    trials, table = [calm, *(trial for name in options.names for trial in TRIALS[name])], []
+    calm, table = Trial("Undisturbed"), []
+    trials = [trial for name in options.names for trial in TRIALS[name] if options.only in trial.name]
+    if any(trial.machines == calm.machines for trial in trials):
+        trials.insert(0, calm)
     runs = {(trial, stride): [] for trial in trials for stride in options.strides}
     for trial in trials:
         for stride in options.strides * options.repeats:
