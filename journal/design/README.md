@@ -164,8 +164,9 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [audit-runs](audit-runs.md): the audit's past runs, and their seeds.
 - [final-campaigns](final-campaigns.md): the long runs of every checker on the last code, their cost, and each failure.
 - [plain-use-of-0.3](plain-use-of-0.3.md): the twins, old programs, fresh installs and the new features together.
-- [final-measurements](final-measurements.md): every run behind the page on performance, and the spoilt ones.
-- [earlier-figures](earlier-figures.md): native workers and lost hosts, on earlier code.
+- [measuring-the-last-code](measuring-the-last-code.md): every run behind the page on performance.
+- [final-measurements](final-measurements.md): the same for release 0.4, with the spoilt runs.
+- [earlier-figures](earlier-figures.md): native workers, leases, saves and lost hosts, on earlier code.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
 - [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
 - [changes-in-0.3](changes-in-0.3.md): what 0.3 added, changed and fixed, in more detail than the changelog.

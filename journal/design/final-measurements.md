@@ -1,6 +1,6 @@
 # The final measurements
 
-These are all the runs behind [the page on performance](../../docs/reference/performance.md), the spoilt ones too. Unless said, each group had a fresh virtual machine of 32 AMD EPYC cores to itself.
+These are all the runs behind the page on performance of release 0.4, the spoilt ones too. Unless said, each group had a fresh virtual machine of 32 AMD EPYC cores to itself.
 We touched 96 GB of its memory first, because a first touch is so slow there that it once cost a line a third of its speed.
 
 ## The scoreboard
