@@ -124,6 +124,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
 - [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 - [release](release.md): a wheel for old Linuxes, a site with no second list of pages, and the first run of the image and the unit.
+- [release-checks](release-checks.md): upgrading a running cluster of 0.4, its programs, the wheel, ARM, the oldest PyTorch and the wait for a GPU.
 
 ## The evidence
 
