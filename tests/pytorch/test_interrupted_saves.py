@@ -60,7 +60,8 @@ def signal_in_turn(folder, table, rank):
             if not any(everywhere):
                 break
             # A signal in the very last gather comes too late for the others, who have finished.
-            is_last = next(halves) == 2 * turn + 2
+            # On PyTorch 2.6, `gather_object` adds a lone half, so the signal may be in that gather's first.
+            is_last = next(halves) <= 2 * turn + 2 + (HALF == "all_gather")
             for it in [everywhere[target]] if is_last else everywhere:
                 assert ["KeyboardInterrupt", "Preempted"][kind] in it, (turn, everywhere)
         counts.append(turn)

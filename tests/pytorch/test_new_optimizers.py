@@ -460,6 +460,8 @@ def test_pytorchs_checkpoints_load_the_state_of_a_dense_optimizer_with_tables(cl
         rows = Optimizer(model, dense=dense if is_wrapped else None)
         return rows if is_wrapped else dense, rows
 
+    if (rule, is_wrapped) == ("Adam", True) and torch.__version__ < "2.7":
+        pytest.skip("PyTorch 2.6 drops the settings of a group without parameters, so the load raises")
     model = make(client, embank.Sgd(0.1))
     optimizer, rows = start()
     train(model, optimizer, steps=1)
