@@ -896,6 +896,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A test of held room imported too early](testing/test-imported-before-the-disk-was-seen-free.md)
 - [A planted bug of leases was caught only by luck](testing/planted-lease-bug-was-caught-by-luck.md)
 - [The simulator's checker did not allow for the loss of a shard's only whole copy](testing/simulator-missed-a-stated-limit.md)
+- [The simulator's checker did not allow for a kept log that gave way to writes](testing/simulator-missed-a-log-that-gave-way.md)
 - [A test timed out in plain PyTorch on busy cores](testing/pytorchs-threads-spun-on-busy-cores.md)
 - [A test of `salvage` met a flush that was half done](testing/salvage-test-met-a-half-done-flush.md)
 - [A test's sound caller was in line when the line jammed](testing/sound-frame-was-in-a-jammed-line.md)

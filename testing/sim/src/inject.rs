@@ -118,6 +118,7 @@ impl World {
         self.has_harmed_disk = true;
         if self.env.plan.settings.third_holder.is_none() {
             self.superseded_before_harm = self.env.superseded.clone();
+            self.log_given_up_before_harm = self.env.log_given_up.clone();
         }
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
         server.former_copies.clear();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{
-    ClusterMap, CommitMark, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, Space,
+    ClusterMap, CommitMark, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, RowsHeld, Space,
 };
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
@@ -481,6 +481,14 @@ impl Process {
             hosted.replica.advance(now, &mut |ConnectionId(worker), _| !is_backed_up(worker));
             hosted.report = hosted.replica.report();
             let outputs = hosted.take_outputs(shard, env);
+            if free.disk_bytes == 0 && hosted.report.rows == RowsHeld::Missing {
+                for output in &outputs {
+                    if let Output::Disk(Command::Trim { through }) = output {
+                        env.trace(format_args!("{host:?} gives up shard {shard}'s log through {through}"));
+                        env.log_given_up.insert(shard, *through);
+                    }
+                }
+            }
             hosted.check(shard, env);
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);

@@ -195,15 +195,30 @@ impl World {
                 "shard {shard} is given up though no disk was harmed\n{}",
                 self.describe()
             );
-            let mut reports =
-                (0..self.servers.len()).filter_map(|it| self.replica(it, shard)).map(Replica::report);
-            let has_rows = reports.any(|it| it.rows != RowsHeld::Missing && it.tip.index.0 > 0);
-            if !has_rows && self.superseded_before_harm.contains(&ShardId(shard)) {
+            self.env.trace(format_args!("{}", self.describe()));
+            if self.has_lost_last_whole_copy(shard) {
                 self.env.count("losses of a last whole copy", 1);
                 self.expect_loss();
             }
             self.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(shard) }));
         }
+    }
+
+    /// Whether the shard's second copy was given up before a disk was harmed, and nothing that is left makes up for it.
+    ///
+    /// During a rebuild that copy is the old holder's rows together with the new backup's log. Either may have gone.
+    fn has_lost_last_whole_copy(&self, shard: u32) -> bool {
+        let reports =
+            || (0..self.servers.len()).filter_map(|it| self.replica(it, shard)).map(Replica::report);
+        let are_rows_gone = self.superseded_before_harm.contains(&ShardId(shard))
+            && reports().all(|it| it.rows == RowsHeld::Missing || it.tip.index.0 == 0);
+        let is_log_gone = self.log_given_up_before_harm.get(&ShardId(shard)).is_some_and(|&through| {
+            let lacks_entry = |it: ReplicaReport| {
+                it.tip.index < through || (it.rows == RowsHeld::Missing && it.base.index >= through)
+            };
+            reports().all(lacks_entry)
+        });
+        are_rows_gone || is_log_gone
     }
 
     fn are_all_up(&self) -> bool {

@@ -133,3 +133,28 @@ fn the_checker_allows_for_the_loss_of_the_only_whole_copy_that_crashes_and_a_ful
     });
     assert_eq!(counters["losses of a last whole copy"], SEEDS);
 }
+
+#[test]
+fn old_rows_and_a_new_backups_log_outlive_the_primary_unless_that_log_gave_way_to_writes() {
+    let never_whole = |plan: &mut Plan| {
+        slow_copy(plan);
+        plan.checksums = 256;
+    };
+    for is_full in [false, true] {
+        let counters = stage(3, never_whole, |world, primary, stale| {
+            world.inject(Fault::Stop(stale, Stop::Kill));
+            wait(world, |world| !world.holders(0).contains(&stale));
+            world.run_for(seconds(5.0));
+            let backup = world.holders(0)[1];
+            let report = |world: &World| world.replica(backup, 0).unwrap().report();
+            let before = report(world);
+            world.inject(Fault::SetHeadroom(backup, if is_full { FULL_DISK } else { Headroom::AMPLE }));
+            world.run_for(seconds(1.0));
+            assert_eq!(report(world).rows, RowsHeld::Missing);
+            assert_eq!(report(world).base > before.base, is_full);
+            world.inject(Fault::Harm(primary, DiskFault::Wipe));
+        });
+        let losses = counters.get("losses of a last whole copy").copied().unwrap_or(0);
+        assert_eq!(losses, if is_full { SEEDS } else { 0 });
+    }
+}
