@@ -130,3 +130,8 @@ fn windows_or_leases_that_are_too_long_for_the_write_bound_are_caught() {
     assert_caught_calmly(4, Bug::StrideFillsWriteBound, &reasons);
     assert_caught_calmly(14, Bug::LeaseFillsWriteBound, &reasons);
 }
+
+#[test]
+fn the_seed_in_which_a_full_cache_kept_other_rows_after_a_resume_passes() {
+    assert_eq!(Mode::Windows.run(930_000_098).map(drop), Ok(()));
+}

@@ -64,6 +64,11 @@ impl Budget {
         }
     }
 
+    /// A job that resumes after a drain starts with a new cache, and must keep the same rows as one that goes on.
+    pub fn forget_peak(&mut self) {
+        self.most_kept_rows = self.kept_rows;
+    }
+
     pub fn is_exceeded(&self) -> bool {
         self.kept_bytes > self.room()
     }

@@ -42,6 +42,7 @@ impl Shard {
             }
             lane.unpin_all(&mut self.share, &due, |&slot| slot);
         }
+        self.share.budget.forget_peak();
         self.stream.pushes.pace_drain(lane.job().hosts);
     }
 }
