@@ -2,6 +2,43 @@
 
 [The verdicts](../../testing/audit/verdicts.md) have the latest.
 
+## The last audit of 0.5
+
+No audit had covered PyTorch jobs, forks, namespaces, tokens or the default on twelve machines. So four ranks ran the guides' loop under DDP or FSDP2, under TLS and a team's token, and a launcher restarted them as `torchrun` would.
+One table counted every batch, and another was compared with a calm run, bit for bit, in every step of every attempt. Faults were aimed at saves, resumes, warm starts, and the steps that enter and leave windows. Every listed save and every version was read back.
+All runs were of development builds, on six cores of a machine whose load was 60 to 150. The rigs are not in the repository.
+
+### What it found
+
+| Finding | What was done |
+|---|---|
+| **`"skip ahead"` replayed batches,** in windows, at a second restart from one save, and after a refused push | [Fixed,](../bugs/torch/skip-ahead-replays-batches.md) with two more cases that reading found |
+| `embank token revoke` succeeded while servers that heard no coordinator went on taking the token, for the 10 s that we watched | It now waits for every shard that may be serving, as a drop does, and otherwise fails |
+| A save, a resume or a new job raised `Denied` for a revoked token, where the manual said that a client waits | The manual now says that only lookups and steps wait. Each such call makes a new connection, which cannot tell an ended token from a wrong one |
+| `warm_start` raised `CheckpointNotFound`, and not the documented `FileMissing`, when its source pruned the save | Its owner was mending that race already |
+| Rows outlived a `ttl` of 16 s by over 29 s. An earlier record had shown the same, and nobody had traced it | Stated in the manual. Each new primary waits anew for a dead writer of any table, unless 2 minutes of silence are logged. Under a `ttl` of 4 s, a row lived 4.4 s beside a dead writer, 4.8 s through failovers every 2 s, and over 40 s with both |
+| One lane of the records did not end within 120 s of the last fault, on a healthy cluster whose memory was nearly full | **Not traced,** since its logs were not kept. HANGS more runs of that seed ended in time |
+
+Eight healthy shards hid the replay in windows through the first jobs that skipped ahead, since some shard has nearly always just had its turn. One shard showed it in five jobs of five. The rig now draws its number of shards.
+
+Several of our own rules were wrong. A background save's `Conflict` comes from `result()`. A job that wakes inside its own roll-back rightly shuts out its successor. After a reported refusal, rows need not hold a trainer's first updates.
+Eviction does not hold updates up until a shard is 65,536 rows over. Servers of 3 or 4 MiB rightly refused some large pushes and restores, so those runs were dropped.
+The records' rule for late expiry keeps its bound, and its lane no longer runs beside the one that kills writers.
+
+The PyTorch rig caught the planted bugs `sums-beside-move` and `checkpoint-misses-rows`, and eight kinds of spoilt record. The teams' rig caught a token that was not revoked and a stranger's write, the echo's rig a changed gradient, and the records' checker all 26 of its mutations.
+The probes are plain assertions, and were given nothing to catch.
+
+### Before the freeze
+
+From `fa3f4db3` to `caa23b84`, about 160 PyTorch jobs met about 450 faults. One of them took the real ramp. There were 58 trials of tokens and namespaces, and 12 losses of two machines out of twelve.
+38 native jobs met about 230 faults while their shards [measured the echo](tagged-visits.md), and the shards' sums in each checkpoint were compared with a calm run's. They found nothing but the above.
+
+### On the frozen code
+
+FROZEN
+
+**Not tried:** a GPU; separate machines; a release build; a power cut that loses unsynced writes; S3; etcd under teams' tokens; TorchRec and torchft; `"keep going"` under faults; more than four ranks; a third holder's or a resumed copy's new paths, which had an attack of their own.
+
 ## The first audit of 0.5
 
 Random faults seldom hit the few milliseconds in which a job enters or leaves windows. So four trainer processes waited at a gate before a chosen stage, a paused server or a cut link held them in it, and the fault came then.
@@ -42,7 +79,7 @@ This was the attack on [news by a timer](news-in-windows.md), [the hosts'](lanes
 
 The rig's own flushes had never met a late answer, since it gives a job one fault. Reading had not found the bug either. We had looked for what could make the shared answer stale, and the answer was too new.
 
-In seed 7300665 a shard's copy took 93 of the 120 s allowed, at 1 KiB/s, and the seed passes when given 600 s. The plan with visits has 1,200 rows a table, and lacked the least rate that the other large plans have. It was given that for a while.
+In seed 7300665 a shard's copy took 93 of the 120 s allowed, at 1 KiB/s, and the seed passes when given 600 s. The plan with visits has 2,000 rows a table, and lacked the least rate that the other large plans have. It was given that for a while.
 
 **Seed 7500180 still failed,** with or without the fix. A trainer's hot copy showed a removal, and a lookup 0.7 s later got the earlier version from the cache, which may serve that for D. From the trace, that lookup is the simulator's second thread, which gets no hot copies.
 The real client gives them to every lookup of the job's tables, so we inferred that the model was at fault. [That was later shown, and both seeds' false alarms were mended](final-campaigns.md#false-alarms-that-were-mended).
