@@ -17,7 +17,7 @@ All runs were of development builds, on six cores of a machine whose load was 60
 | A save, a resume or a new job raised `Denied` for a revoked token, where the manual said that a client waits | The manual now says that only lookups and steps wait. Each such call makes a new connection, which cannot tell an ended token from a wrong one |
 | `warm_start` raised `CheckpointNotFound`, and not the documented `FileMissing`, when its source pruned the save | Its owner was mending that race already |
 | Rows outlived a `ttl` of 16 s by over 29 s. An earlier record had shown the same, and nobody had traced it | Stated in the manual. Each new primary waits anew for a dead writer of any table, unless 2 minutes of silence are logged. Under a `ttl` of 4 s, a row lived 4.4 s beside a dead writer, 4.8 s through failovers every 2 s, and over 40 s with both |
-| One lane of the records did not end within 120 s of the last fault, on a healthy cluster whose memory was nearly full | **Not traced,** since its logs were not kept. HANGS more runs of that seed ended in time |
+| One lane of the records did not end within 120 s of the last fault, on a healthy cluster whose memory was nearly full | **Not traced,** since its logs were not kept. Nine more runs of that seed ended in time |
 
 Eight healthy shards hid the replay in windows through the first jobs that skipped ahead, since some shard has nearly always just had its turn. One shard showed it in five jobs of five. The rig now draws its number of shards.
 
