@@ -35,7 +35,10 @@ From `fa3f4db3` to `caa23b84`, about 160 PyTorch jobs met about 450 faults. One 
 
 ### On the frozen code
 
-FROZEN
+All rigs ran again on `c1a914ea`, with new seeds, and refuted nothing. [The verdicts](../../testing/audit/verdicts.md#what-ran) have the counts: 17 PyTorch jobs with 53 faults, 133,302 recorded calls with 171, 75 faults in native windows, and the runs of holders and teams.
+That is fewer than we had planned, since the machine's load was near 190. Only three of those PyTorch jobs were under FSDP2, and two skipped ahead. The one later fix, `01076c69`, was not audited.
+
+The 313 older verdicts were judged anew against the present documents and known issues, and 55 lines were added. The two lists of promises are now one, without their notes on the documents of 0.2 and 0.3. No line was dropped, and those that a new design has replaced say so.
 
 **Not tried:** a GPU; separate machines; a release build; a power cut that loses unsynced writes; S3; etcd under teams' tokens; TorchRec and torchft; `"keep going"` under faults; more than four ranks; a third holder's or a resumed copy's new paths, which had an attack of their own.
 
