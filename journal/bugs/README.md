@@ -354,6 +354,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)
 - [A failover forgot a dead host](jobs/failover-forgets-a-dead-host.md)
 - [Hot copies counted a flush twice](jobs/flush-counts-twice-in-hot-copies.md)
+- [A full cache gave other bits after a resume](jobs/full-cache-remembers-its-peak.md)
 - [A step in windows did not count its lost updates](jobs/step-in-windows-hid-its-losses.md)
 - [A large solo flush changed the last bits](jobs/large-solo-flush-changes-the-bits.md)
 - [A pause between two lookups changed the bits](jobs/pause-between-lookups-changes-the-bits.md)
