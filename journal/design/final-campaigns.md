@@ -48,7 +48,7 @@ Two further runs of `make chaos` were ended in their first minutes to take up ne
 
 **Not traced.** In seed 810000 two checkpoints of small tables took 171 and 235 s, with no fault, on cores that the run and others' builds kept full. In the other runs they took 1 to 8 s.
 That run's first checkpoint had 68 MB of rows from the disk, so we guessed at the rests of its verification. Seed 810010 had such a checkpoint too, and was quick.
-Seed 9300000 then took 619 s for one. Both slow runs had archives and had played `fail_with_rows_on_disk`, and the quick one had no archives. `make chaos CHAOS="--tolerate 2 --scenario fail_with_rows_on_disk"` is the next thing to try.
+Seed 9300000 then took 619 s for one, without that scenario, so the guess is doubtful. Both slow runs had archives, but so had 810001, which was quick.
 
 ## False alarms that were mended
 
