@@ -25,7 +25,8 @@ def lost() -> None:
 
     copy       One shard of 3 GB is rebuilt: idle, and then under training
     two        With archives, both full copies of such a shard are lost. A restart of both is the measure
-    newcomer   One of 12 servers at 400 Mbit/s is lost: first alone, and then just after another has joined
+    alone      One of 12 servers at 400 Mbit/s is lost, and after the rebuild its neighbour
+    newcomer   The same first loss, just after another server has joined
     attrition  Under training, one of 12 servers of 2 GB is lost and replaced each minute
 
     Training is a synchronous job of two hosts, with 13,312 skewed ids each and a model of 50 ms. A run fails
@@ -111,13 +112,18 @@ def two(cluster: FilledCluster, _: argparse.Namespace) -> Figures:
         yield "whole_s", time.monotonic() - began
 
 
+def alone(cluster: FilledCluster, _: argparse.Namespace) -> Figures:
+    cluster.cap(400)
+    yield "whole_s", lose(cluster, cluster.servers[1])[0]
+    cluster.settle()
+    yield "after_a_second_loss_s", lose(cluster, cluster.servers[1])[0]
+
+
 def newcomer(cluster: FilledCluster, _: argparse.Namespace) -> Figures:
     cluster.cap(400)
-    yield "alone_s", lose(cluster, cluster.servers[1])[0]
-    cluster.settle()
     cluster.add()
     time.sleep(1)
-    yield "beside_newcomer_s", lose(cluster, cluster.servers[1])[0]
+    yield "whole_s", lose(cluster, cluster.servers[1])[0]
 
 
 def attrition(cluster: FilledCluster, options: argparse.Namespace) -> Figures:
@@ -145,6 +151,7 @@ def attrition(cluster: FilledCluster, options: argparse.Namespace) -> Figures:
 TRIALS = {
     "copy": (copy, 3, 1, 3.0),
     "two": (two, 3, 1, 3.0),
+    "alone": (alone, 12, 48, 2.7),
     "newcomer": (newcomer, 12, 48, 2.7),
     "attrition": (attrition, 12, 48, 12.0),
 }

@@ -4,6 +4,7 @@ These are all the runs behind [the page on performance](../../docs/reference/per
 
 Each group had a fresh virtual machine of 32 AMD EPYC cores without AVX-512, release builds and PyTorch 2.16. We touched 96 GB of its memory or more first.
 Where `6778d184`, release 0.4, is shown, it ran in turn with the new code, and first. Figures are in the order of their runs. A commit names the product's code, and the scripts are those of `c1a914ea` unless said.
+After `1b6a0f24` the product took only fixes of bugs, which were not timed.
 
 ## The scoreboard
 
@@ -21,7 +22,44 @@ Where `6778d184`, release 0.4, is shown, it ran in turn with the new code, and f
 The two builds' losses agree to the digits shown. **No line is slower, and none is clearly quicker:** the old and new ranges overlap on all six.
 These jobs end before windows could begin, and before [the slack can be suspended](tagged-visits.md), so they show neither the gains nor most of the costs of those.
 
+`1b6a0f24`, whose product is that of `c1a914ea`, ran `marks.py exact apart`. The machine's cores waited 308 and 425 s for their host in the first pair, and at most 38 s in the others.
+
+| Line | 0.4 | New | Rival | Loss | Bytes a sample: 0.4; new |
+|---|---|---|---|--:|---|
+| `exact` | 79.3, 72.0, 75.6 | 97.6, 77.9, 75.0 | All-to-all: 104.0, 91.1, 87.7 | -0.003% | 5,157; 5,157 |
+| `uncapped` | 51.2, 38.4, 38.5 | 63.9, 37.8, 39.2 | Free rows: 43.8, 30.4, 30.3 | -0.039% | 686; 710 |
+| `1000` | 49.7, 44.5, 37.3 | 37.9, 36.3, 38.9 | Free rows: 37.0, 29.4, 33.1 | -0.039% | 686; 710 |
+| `slow-servers` | 50.7, 40.4, 38.1 | 45.9, 38.3, 39.0 | The same | -0.039% | 687; 710 |
+| `250` | 51.3, 46.0, 42.2 | 43.6, 42.8, 45.4 | Free rows: 34.8, 33.0, 34.8 | -0.039% | 687; 711 |
+| `sequences` | Not run | 168 | TorchRec: 455 | +0.001% | 31,985 |
+
+Here too all ranges overlap, and each new median lies within the old range.
+
 Rehearsing the archives' runs showed that `embank.local()` did not start where `EMBANK_TOLERATE=2` was set. It now ignores that variable.
+
+## Delay, and the bytes of windows
+
+`1b6a0f24` ran `python benchmarks delay`, four trials at once on eight cores each. Runs in windows skip the ramp. Each trial's digest equalled that of its undisturbed run.
+
+| Trial | A round in every step | In windows | The undisturbed run's longest wait, ms |
+|---|--:|---|---|
+| A round trip of 20 ms: a step over the model | 1.60 | 1.07, 1.08, 1.08 | 10, 48, 9 |
+| Pauses of 100 ms: the longest wait, ms | 102 | 7, 9, 9 | 7, 42, 45 |
+| Pauses of 300 ms, at stride 16 | 293 | 9, 9, 10 | 8, 9, 39 |
+| A server is killed | 132 | 7, 45, 9 | 6, 9, 8 |
+
+The waits of about 45 ms came with no fault too, in the second and third turns, and were not traced. [The earlier runs](long-rounds-measured.md) had none.
+
+These ran once, in the first pair, whose machine was contended:
+
+| Job | Figure | 0.4 | Stride 4 | Mark |
+|---|---|--:|--:|---|
+| 32 hosts on 32 servers at batch 1 | A step over the model | 1.28 | 1.08 | 1.15 |
+| | CPU for a step, ms: hosts; servers | 151; 205 | 56; 50 | 0.30 of 0.4's, against 0.4. Against its earlier quiet runs it is 0.40 |
+| 64 hosts at batch 512, `--slack 0.75`, the last 50 of 100 steps, 487 hot rows | Bytes a sample | 347 | 645 | **1.86 times,** against 1.3 |
+
+Watching whether to suspend the slack costs little. In one pair of 1,500 steps of `clicks`, with 8 workers at batch 256, the servers took 58.3 s of CPU by default and 56.6 s with `--slack 0.045`.
+The jobs did 182,000 and 186,000 samples a second, and had one digest.
 
 ## Lost servers
 
@@ -37,7 +75,7 @@ Rehearsing the archives' runs showed that `embank.local()` did not start where `
 | | Three holders again, s | 25.6, 32.1, 16.4 |
 | | Resident MB: the primary; the archive | 3,292, 3,300, 3,353; 93, 58, 96 |
 | | MB on each holder's disk | 3,135, 3,133, 3,135 |
-| `newcomer` | Two copies again, s: alone; beside a newcomer | 1.51, 1.56, 1.52; **3.78, 3.84, 3.75** |
+| The first form of `newcomer` | Two copies again, s: a first loss; a second, beside a newcomer | 1.51, 1.56, 1.52; 3.78, 3.84, 3.75 |
 | `attrition`, ten losses a run, with archives | Steps a second before; after | 17.3, 16.0; 16.9, 17.0 |
 | | Training keeps, of the better of those | **0.90, 0.88** |
 | | Its longest step, s | 5.3, 2.4 |
@@ -47,9 +85,24 @@ Rehearsing the archives' runs showed that `embank.local()` did not start where `
 - **The archive adds 0.9% to 1.5%** to the memory of two full copies, where the mark is 2%. The 3% to 6% [of small tables](third-holder.md#what-it-costs) were its fixed buffers.
 - **Our first `two` was too easy.** The table had been filled with compact gradients, so every holder had 0.54 GB of log and no rows on disk. That gave stalls of 5.64, 6.20 and 6.13 s against restarts of 5.97, 5.96 and 6.62, and an archive of 45 to 49 MB.
   The trial now replaces each holder first, so that the archive has a real base. Files are dropped from the page cache before each stall, but the machine's own host may cache them.
-- **`attrition` misses its 0.95, and we do not know by how much the product does.** In the runs that held it and the first two of `two`, the machine's cores waited 716 and 1,571 s for their host, against under 7 s in every other run of this entry.
+- **`attrition` misses its 0.95, and we do not know by how much the product does.** In the runs that held it and the first two of `two`, the machine's cores waited 716 and 1,571 s for their host, where a quiet run waits under 7 s.
   And each loss writes about 6 GB, for the rebuild and for the replacement, to the one disk that all twelve logs sync on. There was no time to repeat it. The twenty minutes were two clusters of ten.
-- **A newcomer slowed a rebuild 2.5 times,** where the mark is 1.5. Two balancing moves to it were under way, and shared its link with the rebuild. `67bdb768` gives up such moves.
+- One more run of `copy`, at `1b6a0f24`, took 3.67 s idle and 4.92 s under training, which kept 0.97.
+
+### A newcomer was blamed for our benchmark's mistake
+
+The first form of `newcomer` lost one server, added another, and then lost the first one's neighbour. The second rebuild took 2.5 times as long, and we blamed balancing moves to the newcomer.
+`67bdb768` was written on that guess, and gives up such moves. It changed nothing: at `1b6a0f24` the times were 1.51, 1.63, 1.52 and 3.73, 3.87, 3.86. **So the cause in that commit's message is wrong.**
+
+The trial had lacked a control. We then ran each case on a new cluster, at `56990806` with files in memory, on a busy machine, where the capped links still set the time:
+
+| Seconds until two copies | Runs |
+|---|---|
+| A first loss | 1.53, 1.64, 1.65 |
+| A first loss, a second after a newcomer joined | 1.52, 1.71, 1.54 |
+| The neighbour's loss, with no newcomer at all | 3.89, 3.78, 3.81 |
+
+The mark of 1.5 times is met, at about 1.0. The slow case is the second loss. We guess that several of its copies then come from one server's link, and did not trace it. No gain of `67bdb768` has been measured.
 
 ## Plain operations
 

@@ -27,7 +27,7 @@ Their holders' reports must show it, because a map from a backup could say so wr
 
 ## Not measured
 
-The time of a rebuild beside a newcomer at 400 Mbit/s was not measured again. The tests count who takes the copies.
+A rebuild beside a newcomer at 400 Mbit/s [now takes as long as one without](measuring-the-last-code.md#a-newcomer-was-blamed-for-our-benchmarks-mistake). The tests count who takes the copies.
 
 ## The attack
 
