@@ -39,6 +39,7 @@ It found a fault of ours. The primary offered a kept copy whenever no present on
 ## Moves make way for a rebuild
 
 New moves waited for a rebuild, but those under way went on. Twelve servers at 400 Mbit/s were whole 1.5 s after a loss, and 3.8 s after it if a server had just joined.
+**That figure proved to be [the benchmark's mistake](measuring-the-last-code.md#a-newcomer-was-blamed-for-our-benchmarks-mistake):** a second loss takes as long with no newcomer, and this change left it as it was.
 A move that only evens servers out is now given up if either of its ends sends or takes a shard's second copy. Pausing it would keep its part, but needs a new field in the map.
 
 ## The attack

@@ -102,6 +102,7 @@ The trial had lacked a control. We then ran each case on a new cluster, at `5699
 | A first loss, a second after a newcomer joined | 1.52, 1.71, 1.54 |
 | The neighbour's loss, with no newcomer at all | 3.89, 3.78, 3.81 |
 
+Two more runs beside a newcomer gave 1.51 and 1.64, with a build that was being replaced, so its commit is unknown.
 The mark of 1.5 times is met, at about 1.0. The slow case is the second loss. We guess that several of its copies then come from one server's link, and did not trace it. No gain of `67bdb768` has been measured.
 
 ## Plain operations
