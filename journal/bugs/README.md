@@ -519,6 +519,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 ### Expiry that was judged by timers
 
 - [One trainer's early call dated its host's step on every shard](retention/early-call-dated-every-shard.md)
+- [A call that waited for the last step passed that step's date on to the next](retention/waiting-call-passed-on-a-date.md)
 - [A row expired while its update was cut off, and the worker was not told](retention/expiry-in-a-cut-went-untold.md)
 - [A worker that was paused as its step returned was not told that its row had expired](retention/expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A worker without news of its shard was not told that a row had expired under its update](retention/expiry-untold-to-a-worker-without-news.md)

@@ -20,6 +20,22 @@ number! {
     Ticket(u64)
 }
 
+/// The [calls](Order::Date) that date a step.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Calls {
+    /// From the first that may date it on any shard, to the first that a later step may need.
+    pub all: Range<Ticket>,
+    /// The shards whose updates all have later dates than that, in order, each with the first that may date it there.
+    pub later: Vec<(ShardId, Ticket)>,
+}
+
+impl Calls {
+    pub fn on(&self, shard: ShardId) -> Range<Ticket> {
+        let later = self.later.binary_search_by_key(&shard, |it| it.0);
+        later.map_or(self.all.start, |place| self.later[place].1)..self.all.end
+    }
+}
+
 /// From a [`crate::Group`] to every [`crate::Lane`].
 #[derive(Clone, Debug)]
 pub struct Command(pub(crate) Arc<Order>);
@@ -65,7 +81,7 @@ pub(crate) enum Order {
     /// Replaces the holds on tables' expiry. A `lookup` that has just returned is dated by what each shard has said so far.
     Hold { holds: Holds, lookup: Option<Stamp> },
     /// The gradients of some tables in the step that has these [`JointStep::calls`] were `made` before those.
-    Backdate { calls: Range<Ticket>, made: TableMap<Made<Stamp>> },
+    Backdate { calls: Calls, made: TableMap<Made<Stamp>> },
     /// Asks for the generations of these tables: [`Report::Answered`].
     AskGenerations { ticket: Ticket, tables: Vec<Handle> },
     /// Asks the first shard for the tables' ages: [`Report::Ages`].
@@ -109,8 +125,7 @@ pub(crate) struct JointStep {
     pub is_drain: bool,
     /// If it is taken in windows.
     pub window: Option<WindowStep>,
-    /// From the first [call](Order::Date) that may date it, to the first one that a later step may need.
-    pub calls: Range<Ticket>,
+    pub calls: Calls,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,
     /// Only a synchronous job of several hosts has any. The group settles the others' by itself.

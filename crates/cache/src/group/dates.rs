@@ -3,13 +3,12 @@
 //! shards' logs were at that moment.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use embank_rows::ShardId;
 use embank_wire::Time;
 
 use super::Orders;
-use crate::command::{Order, Ticket};
+use crate::command::{Calls, Order, Ticket};
 use crate::config::Rank;
 
 /// The dates that are in use. Each is known by the ticket of the trainer's call for which it was noted.
@@ -26,11 +25,14 @@ pub(super) struct Dates {
     inherited: BTreeMap<Rank, Ticket>,
     /// The earliest among what is handed over of the next step.
     handed_over: Option<Ticket>,
+    /// The same for each shard, among the calls with updates for it. A call that has waited for the last step to be taken
+    /// shares that step's date, and must not pass it on to other trainers' updates elsewhere.
+    by_shard: Vec<Option<Ticket>>,
 }
 
 impl Dates {
     pub fn new(shards: u32) -> Self {
-        Self { shards, ..Self::default() }
+        Self { shards, by_shard: vec![None; shards as usize], ..Self::default() }
     }
 
     /// Dates a `call` with gradients, on the shards that it `touches`.
@@ -61,8 +63,15 @@ impl Dates {
         self.end(rank, call);
     }
 
-    pub fn accept(&mut self, call: Ticket) {
-        self.handed_over = self.handed_over.into_iter().chain(self.waiting.remove(&call)).min();
+    /// Makes a `call` part of the next step, which it dates on the shards that it `touches`.
+    pub fn accept(&mut self, call: Ticket, touches: impl Fn(ShardId) -> bool) {
+        let Some(date) = self.waiting.remove(&call) else { return };
+        self.handed_over = self.handed_over.into_iter().chain([date]).min();
+        for (shard, earliest) in (0..).map(ShardId).zip(&mut self.by_shard) {
+            if earliest.is_none_or(|earliest| date < earliest) && touches(shard) {
+                *earliest = Some(date);
+            }
+        }
     }
 
     /// Ends a call. Unless it was accepted, the trainer's next one takes over its date.
@@ -73,9 +82,13 @@ impl Dates {
     }
 
     /// The [calls](crate::command::JointStep::calls) of the step that is taken now.
-    pub fn take_step(&mut self, out: &mut Orders) -> Range<Ticket> {
+    pub fn take_step(&mut self, out: &mut Orders) -> Calls {
         self.latest = None;
         let unfinished = self.waiting.values().chain(self.inherited.values()).min().copied();
-        self.handed_over.take().expect("a step has a call")..unfinished.unwrap_or_else(|| out.ticket())
+        let first = self.handed_over.take().expect("a step has a call");
+        let dates = (0..).map(ShardId).zip(&mut self.by_shard);
+        let later =
+            dates.filter_map(|(shard, date)| Some((shard, date.take().filter(|&date| date > first)?)));
+        Calls { all: first..unfinished.unwrap_or_else(|| out.ticket()), later: later.collect() }
     }
 }

@@ -81,7 +81,7 @@ impl Group {
         gradients.iter().for_each(|it| self.tables.count_accepted(it.table, it.batch.distinct().len()));
         self.turns.take(now, *ticket);
         self.batches[rank.0 as usize].note_handover(self.steps.current(rank));
-        self.dates.accept(*ticket);
+        self.dates.accept(*ticket, |shard| batches.iter().any(|it| !it.rows_of(shard).is_empty()));
         self.lookup_dates.accept(began, rank, gradients);
         self.steps.is_drain = is_drain;
         self.steps.hand_over(

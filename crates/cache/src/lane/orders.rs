@@ -63,7 +63,10 @@ impl Lane {
                 return;
             }
             Order::Backdate { ref calls, ref made } => {
-                return self.shards.iter_mut().for_each(|shard| shard.watermark.backdate(calls, made));
+                return self
+                    .shards
+                    .iter_mut()
+                    .for_each(|shard| shard.watermark.backdate(&calls.on(shard.id), made));
             }
             // Nor must these, once their tables are open.
             Order::Train(ref tables) | Order::AskGenerations { ref tables, .. }

@@ -432,6 +432,25 @@ fn an_update_is_not_dated_by_an_earlier_call_that_had_none_for_its_shard() {
 }
 
 #[test]
+fn a_call_that_waits_for_the_last_step_passes_its_date_to_no_shard_that_it_has_nothing_for() {
+    let mut rig = host_of_two_trainers(200.0);
+    let elsewhere = (8..).find(|&id| shard_of(RowId(id)) != shard_of(ROW)).unwrap();
+    assert!(rig.begin_step(1, neighbour()).is_none());
+    let blocked = rig.begin_step(1, elsewhere).unwrap();
+    rig.expire_after(20, false);
+    rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+    rig.finish(blocked).unwrap();
+    rig.wait(10 * MOMENT);
+    assert_eq!(rig.workers[0].stats().updates_overtaken, 1);
+
+    rig.lookup(0, &batch([ROW.0]));
+    rig.update(0, &batch([ROW.0]));
+    rig.wait(10 * MOMENT);
+    let stats = rig.workers[0].stats();
+    assert_eq!((stats.updates_pending(), stats.updates_overtaken), (0, 1));
+}
+
+#[test]
 fn the_watermark_stays_before_an_update_and_an_expiry_up_to_there_raises_nothing() {
     for fails_over in [false, true] {
         for (delay, mut update) in every_delay(200.0) {

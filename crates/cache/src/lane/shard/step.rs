@@ -243,7 +243,7 @@ impl Shard {
             self.flush_timer.skip_to(lane.now);
         }
         claims::begin_step(lane, self, &step.joint);
-        let date = self.watermark.first_date_from(step.joint.calls.start);
+        let date = self.watermark.first_date_from(step.joint.calls.on(self.id).start);
         assert!(date.is_some() || !step.joint.touches(self.id), "a call is dated until its step is over");
         planted!(Bug::DatesStepWhenTaken, let date = None);
         let date = date.unwrap_or(Date { position: self.stream.seen.position, time: lane.now.into() });

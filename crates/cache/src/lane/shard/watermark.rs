@@ -160,7 +160,7 @@ impl Watermark {
 
     /// Notes that the updates of a `step` are held or pushed.
     pub fn finish_calls_of(&mut self, step: &JointStep) {
-        self.calls.retain(|it| it.0 >= step.calls.end);
+        self.calls.retain(|it| it.0 >= step.calls.all.end);
     }
 
     /// A number for a `date`, which is good until it is [closed](Self::close_date) and no row holds it.
