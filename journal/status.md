@@ -24,8 +24,14 @@ The wrong answers that those rules left were then fixed, and attacked in turn:
 
 ### Open losses and wrong answers
 
-None is known, but the defaults [cost more log loss than the gate allows](design/tagged-visits.md) on one new trace: 0.17% as the mean of six seeds, and up to 0.40%. The cause is traced, and a cure is only simulated.
-The daily example also misses an edit in the middle of a day's file that keeps its size. Both are known issues.
+No loss of an acknowledged update is known. These results can still be wrong, or worse than promised:
+
+- `"skip ahead"` can train some batches twice in two rare restarts, which we know only from reading. One has [a host that was cut off just after a save](bugs/torch/skip-ahead-replays-batches.md) and delivers later. The other has [a stride that came and went](design/second-reading-of-the-last-fixes.md#still-thin) since the save.
+- [Free-running hosts lose 0.25% of log loss](design/tagged-visits.md) on tagged visits, for no known reason. Synchronous jobs lose up to 0.2% at a rate that is far too low.
+- [Relieving a slow server](design/last-runs-at-scale.md#4-destroyed-servers-nothing-lost-and-slow-to-heal) takes a holder from its shards until they are rebuilt. On noisy machines, a cluster that should tolerate two losses tolerated one for ten minutes. Promise 1 now names this case, which narrows it.
+
+These were fixed last: [the defaults' loss on tagged visits](design/tagged-visits.md); five ways in which `"skip ahead"` replayed batches; [edited and cut files, a pin amid a prune, and hooks of unused tables](design/daily-training.md); a token's file that silently overrode `EMBANK_TOKEN`; and job names in the metrics.
+[A second reader](design/second-reading-of-the-last-fixes.md) found three more faults in those fixes, which are fixed too.
 
 In these cases a warning or a question is missing, because the product cannot tell them from sound use or has a bound:
 
@@ -46,12 +52,13 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### Other gaps with no case
 
-- On noisy machines the rule for slow servers [moved shards 14 times in nine minutes](design/windows-at-scale.md). Whether that helps is not known.
+- On noisy machines the rule for slow servers [moved shards 14 to 19 times in a run](design/last-runs-at-scale.md), as it does in `6778d184`. Whether that helps the speed is not known.
 - In windows, evaluation reads hot rows from the servers, and each optimizer makes its own process groups. With 200 ids a sample, an agent takes 2.8 GB under the default cache of 1 GiB.
-- A coordinator's metrics page shows all namespaces' job names without a token. `warm_start` can raise `FileMissing` while its source saves nonstop, and accepts another `num_embeddings`.
-- If a table is fetched with others and then not used, hooks on its `AccumulateGrad` node still run, and a multi-grad hook may fire with only `None`.
-- The example does not notice a text file that was cut inside its last cell.
-- A would-be third holder that is dropped for a full disk keeps its files, and so stays full.
+- A `warm_start` that may only read, and copies for longer than its source keeps a save, raises after 20 tries.
+- Hooks that are written in C++, or sit on an output's `grad_fn`, still run for a table that is fetched with others and not used.
+- The example cannot notice a text file that was cut exactly at a line's end.
+- A failover restarts expiry's wait for a dead writer. Only trainers' data connections fall back to small packets. The sizing guide's disks were not checked after two losses.
+- After the source changes, a stale build of the extension imports without complaint.
 - False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
 - Workers can limit an untrained table that they or `convert` made. The plain workers' token spans all namespaces.
 - A step that another host objects to still ages rows.
@@ -66,13 +73,11 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 ### Testers' leads that nobody has followed
 
 - Rows once lived for 22 s of training under `ttl=8`. One hang alarm of an audit, and one timeout at a job's first step, were not traced.
-- In one record of calls, 70 of 6,000 rows outlived a `ttl` of 16 s by about as much as a silent host may add. It was not repeated.
 - A solo job with the default staleness once lost hot rows to eviction on busy cores. Over 70 tries did not repeat it.
 - Under an old map, a table that a restore had replaced once raised a false `TableDropped`.
 - Mending skips a table that is being loaded.
-- A paused worker of `embank bench --free-rows --stride 4` once died without a message, just as the shell that had started the test ended. 600 more runs passed.
-- Two servers of the benchmark's PyTorch RPC peer once outlived a test that a time limit had ended.
-- A server that was starting once died of a SIGHUP whose sender was not found.
+- A paused worker of `embank bench --free-rows --stride 4` once died without a message, just as the shell that had started the test ended. [A like death of a server](design/release-checks.md) was that shell's SIGHUP.
+- In one run of `make chaos` on overloaded cores, two checkpoints of small tables took three and four minutes. One lane of the last audit once did not end within 120 s.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
@@ -80,14 +85,12 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Of the 27 scripts of the bugs that were open at `6778d184`, 22 are right unchanged. Five are right when ported: four to `parts=` or `after_stop=`, and one to placement by memory.
 - Of the 366 earlier scripts, 335 were right at `046ec735`, and 25 when ported. Four fail alike on `6778d184`, one needs a build of 0.2, and one showed a regression that is now fixed. The ports are not in the repository.
 - Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
-- [The first outside audit](design/audit-runs.md) of windows and the third holder found one wrong answer, which is fixed, and no loss. It aimed 194 faults at windows, and upgraded four clusters of `6778d184`.
-  313 older [verdicts](../testing/audit/verdicts.md) are still of the code before the rules. The campaigns of 1,000 faults, 200 power cuts and 20,000 seeds have not run.
-- [A second audit](design/audit-runs.md#the-audit-of-the-data-path), of the later data path, found that [hot copies could count a flush twice](bugs/jobs/flush-counts-twice-in-hot-copies.md), which is fixed. Neither audit had PyTorch jobs, forks or tokens.
-- The simulator's `windows` seed 7500180 fails the read bound. By its trace, the lookup is of the simulated second thread, which lacks the trainer's hot copies that a real one gets. The simulator is not mended.
-- Of 300 new twin seeds one exceeds its tolerance by rounding: plain PyTorch drifts as far from a change of one ulp.
-- Several new tests of teams and daily training ran fewer than 50 times, and many were not seen to fail without their change.
+- [Three outside audits](design/audit-runs.md) covered windows, the third holder, PyTorch jobs, forks and tokens. Each found a wrong answer, which is fixed, and none a loss. [The verdicts](../testing/audit/verdicts.md) are current.
+- CAMPAIGNS
+- [The release's checks](design/release-checks.md): RELEASE
+- Several tests of daily training and of the example in windows ran only three times. Those of small packets and of a refused notice ran 25 times.
+- [Four checks are looser than before](design/second-reading-of-the-last-fixes.md#changed-tests), each with a reason that a second reader accepted.
 - `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
-- Two simulator seeds failed before the rules, and were not run again: in one [a drain ends too late](bugs/testing/planted-lease-bug-was-caught-by-luck.md), and in one [the only whole copy is lost](bugs/testing/simulator-missed-a-stated-limit.md).
 
 ### What the rules cost
 
@@ -99,7 +102,7 @@ Thousands of samples a second, in alternating runs of `python benchmarks scorebo
 | `many-tables` | 38.2, 40.8, 41.0 | 40.5, 40.0, 41.5 |
 | `uncapped` | 178.8, 218.4, 201.4 | 206.1, 204.8, 213.6 |
 
-The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to about 17,600, against a mark of 14,000. Nothing has run on a GPU.
+The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to about 18,000, against a mark of 14,000. It still makes four decisions by the call stack. Nothing has run on a GPU.
 
 ## [Long rounds](design/long-rounds.md)
 
@@ -108,18 +111,19 @@ Native, DDP and FSDP2 jobs train in windows if their tables set a `stride`. [The
 
 | Mark | Figure |
 |---|---|
-| The gate: 0.05% of log loss, with an aim of 0.03% | Eleven standing lines stay at stride 4 for at most 0.037%, on one seed each since the cap fell to 65,536 floats. Three lines of spread visits pass only by staying out, which the gate's script now accepts for such traces. **Four fail:** fickle visits at 0.056%, two new traces at 0.17% and 0.48%, and `shop` with 64 floats, which stays out. **Dense bags of 200 ids cost 0.22% in simulation.** The line at 65,536 samples was only simulated |
+| The gate: 0.05% of log loss, with an aim of 0.03% | Twelve lines stay at stride 4 for at most 0.039%, on one seed each. Spread visits, tagged visits and regulars cost at most 0.035%, **but only by leaving windows,** which the gate's script accepts for such traces. **Not run since [the slack can be suspended](design/tagged-visits.md):** `shop` with 64 floats, which stayed out, and dense bags of 200 ids, which **cost 0.22% in simulation.** The line at 65,536 samples was only simulated |
+| The defaults, without windows, on tagged visits | 0.020% as the mean of 24 seeds, from 0.17%. The suspension [also fires on some harmless jobs](design/attack-on-the-suspension.md), which then move **1.4 times the rows** |
 | The gate with DeepFM | MovieLens **0.073%,** and 0.083% without windows, so three seeds cannot decide. 0.012% with epochs of 300 steps |
 | [A round trip of 20 ms](design/long-rounds-measured.md): a step within 1.10 of the model | 1.08, from 1.6. This and the next two lines skip the ramp, and predate the present cap and turns |
 | The longest wait: 20 ms for a pause of 100; 50 for a kill; 20 for a pause of 300 at stride 16 | 8; 8; 15 ms, with the same digests |
 | 32 hosts on 32 servers: 1.15 of the model; 0.4 of the CPU | 1.07; 0.38 |
 | DeepFM on 8 hosts, 5 ms away, at 0.93 of free rows | **0.73 and 0.80,** as without windows. Gloo's sum takes 6 to 9 ms |
 | Bytes of 64 hosts on a mature table, at 1.3 | **1.85,** under the earlier cap. 64 hosts with tiny batches send **11 times** the bytes |
-| No line of the scoreboard is slower | 0.97 to 0.99 of the time on four lines, before the latest changes. Six were not run |
-| [496 native workers](design/windows-at-scale.md) after step 2,048, at 0.85 of free rows | **0.38,** in one run on poor machines. Three short runs with no ramp gave **0.47, 0.60 and 0.62** |
-| Their time beyond free rows, at half of `6778d184`'s | **0.88,** 0.32 and 0.30 in those short runs |
-| The same with 200 ids | **Not run** |
-| 256 PyTorch ranks at twice all-to-all | **1.24 to 1.70** with a round in every step, and **0.83 to 1.14** in windows, whose sum added 160 ms. One run each |
+| No line of the scoreboard is slower | [None is slower, and none is clearly quicker](design/measuring-the-last-code.md) |
+| [496 native workers](design/last-runs-at-scale.md) after step 2,048, at 0.85 of free rows | **0.40,** in one run on poor machines: 220 ms a step, against 259 for `6778d184`. [Three short runs](design/windows-at-scale.md) with no ramp gave **0.47, 0.60 and 0.62** |
+| Their time beyond free rows, at half of `6778d184`'s | **0.76.** The short runs gave **0.88,** 0.32 and 0.30 |
+| The same with 200 ids, at 0.83 | **About 0.4,** and no quicker than `6778d184`. This is inferred from the traffic, since we lost the runs' reports |
+| 256 PyTorch ranks at twice all-to-all | **1.39, 1.26 and 1.25** with the defaults, where free rows give 1.4 to 2.0. Windows were no quicker, and their sum took 66 ms; on other machines 160 |
 | The planted bugs of the protocol's model | All 20 are caught |
 | Drains and openings are paced | **Not built,** beyond the staggering that turns give |
 
@@ -135,8 +139,10 @@ CPU is given as a share of `6778d184`'s, from three runs in turn on a quiet mach
 | The same at stride 4, at 0.5 and 0.6 | **0.96 on both** |
 | Samples a second at 26 ids; at 200 | A host carries 384,000; **20,000,** where the brief needs 47,000. A server of four threads carries 233,000; 18,600 |
 | No entry for a row that is used once; splitting the lane; threads that follow the rows | **Not built.** More threads were tried, and were slower |
-| Over all-to-all: `equal-250` at 2.0; `equal-1000` at 1.3 | **1.75; 1.22,** in one run before the latest changes |
-| [26 modules over one table](design/stacked-modules.md), at 1.3 | **2.1.** They take 0.78 of their former time |
+| Over all-to-all: `equal-250` at 2.0; `equal-1000` at 1.3; `gpu-pace` at 2.5; `many-tables` at 2.0 | **1.83; 1.19; 1.62; 1.51** |
+| A converted model is no slower than PyTorch's sparse tables | **Slower in 6 of 8,** by up to 2.9 times |
+| Plain operations, on shapes that nothing was tuned to | As quick as under `6778d184`, but for one tiny checkpoint. **The worst gaps were not fixed:** a `Reader`'s lookup takes 6 to 9 times its floor, and a restore of narrow rows 5 |
+| [26 modules over one table](design/stacked-modules.md), at 1.3 | **2.1,** and **2.4** in the last runs, where the gain over `6778d184` was within the noise |
 | The trainer's thread on the GPU's path, at 0.35 | **0.89 and 1.06** for DLRM, with kernels stubbed. 0.23 for DCN at batch 8,192. Uploads and waits are not reworked |
 | `sequences` is no slower than TorchRec | 2.4 times as quick (1.6 to 2.6), over 20 steps |
 
@@ -148,8 +154,8 @@ CPU is given as a share of `6778d184`'s, from three runs in turn on a quiet mach
 | A step costs no more with tokens | Within 3%, where runs vary by 8%. The new functions have 0.2% of a profile |
 | Three days through two kills, with each sample trained once, and both ways of scoring | In `make test` |
 | The reader gives 50,000 samples a second on one core | 58,000 to 86,000 from text, and 157,000 to 410,000 from Parquet |
-| A newcomer does three tasks with no wrong turn | **A model took a wrong turn in each.** The pages are mended, and nobody has tried them since |
-| A manual under 32,000 words; a comparison with DynamicEmb; plain names | About 32,000; **not written; not done** |
+| A newcomer does three tasks with no wrong turn; another finds three places in the code | [A third model](design/a-third-newcomer.md) did all three, **but guessed or was misled in each,** and found the bug of the two tokens. The pages are mended, and untried since. It found the three places, which the page names |
+| A manual under 32,000 words; a comparison with DynamicEmb; plain names | WORDS; written from its documents; done |
 
 ## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
 
@@ -158,17 +164,19 @@ Archives are the default for a new cluster on twelve machines or more. Three ful
 | Mark | Figure |
 |---|---|
 | Each of 15 pairs of 6 servers is destroyed, at once and 2 s apart | With archives and with three full copies, all 60 jobs ended with a calm run's bits and no command, on 10 MB of rows |
-| [Destroyed servers under 496 workers](design/windows-at-scale.md): nothing lost, the same bits, 95% of the speed | Three of 30, two of them sharing a shard: no loss, and the same bits. Three holders again after 25 and 47 s. **0.88 of the speed with the double loss.** Clients' calls were not recorded |
-| The archive: 2% more RAM; 0.97 of the speed on links that are not full | **3% to 6%,** on small tables; 0.99 with no cap, and **0.93** at 1 Gbit/s. On full links either kind gives 0.81 to 0.86 |
+| [Destroyed servers under 496 workers](design/last-runs-at-scale.md): nothing lost, the same bits, 95% of the speed | Four of 30, two of them sharing a shard: no loss, and the same bits. Two recorded jobs beside it refuted no promise. The run had **0.7 of the speed** of a calm one with two copies. Shards had three holders again after 55 s, and later after **up to 196 s** |
+| The archive: 2% more RAM; 0.97 of the speed on links that are not full | 0.9% to 1.5% at 3 GB; 1.00 at 1 Gbit/s, and **0.96** with no cap. On full links it keeps 0.80 |
 | Budgets of 1 : 2 : 4 get copies in that ratio | 6, 12 and 24, against a coordinator with scripted servers |
-| A rebuild beside a newcomer | Eight copies go to eight servers. **Its time was not measured** |
+| A rebuild beside a newcomer, within 1.5 times one without | NEWCOMER |
 | [A rolling restart](design/restarts-copy-no-rows.md) copies under 5% of the rows; its longest step is 0.3 s | None; 0.08 s, with two copies of 592 MB on crowded cores. With archives none either. **Shards of 1 MB are copied several times over** |
-| A copy of 3 GB is rebuilt at 0.75 of the idle rate while training keeps 0.9 | 0.8 to 0.9, and 0.9, **at 592 MB.** At 1 Gbit/s training keeps **0.84** |
-| A 3 GB shard after two losses; a loss each minute; 20,000 seeds | **Not run.** An interrupted copy still starts again |
+| A copy of 3 GB is rebuilt at 0.75 of the idle rate while training keeps 0.9 | **0.68 to 0.74,** while training keeps 0.97 |
+| After two losses a shard of 3 GB serves again, within 1.5 times a restart | 0.91 to 0.97 |
+| 12 servers of 2 GB lose one each minute: 95% of the speed, and no false `slow` | **0.88 and 0.90,** on one shared disk; no such verdict |
+| [An interrupted copy goes on](design/interrupted-copies.md); the three known outages | It does, unless an end restarts or the primary changes; fixed |
 
-## Marks
+## Earlier marks
 
-The latest figure for each earlier mark. Bold figures miss it. They are of `9afc272a`, before the nine rules, and a dagger marks a figure from well before that.
+These are the marks of earlier releases, and the tables above have newer figures for some. Bold figures miss it. They are of `9afc272a`, before the nine rules, and a dagger marks a figure from well before that.
 
 ## Speed
 

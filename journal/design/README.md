@@ -206,5 +206,6 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [lanes-in-windows](lanes-in-windows.md): where a host's CPU goes in windows, the changes that gained a little, and those that gained nothing.
 - [earned-stride](earned-stride.md): how few hot rows suffice, two measures of the lag that sends a job out of windows, and the traffic that the chosen one misses.
 - [tagged-visits](tagged-visits.md): why leases and late rows harm visits with long bags, the changes that did not cure it, and how a shard now suspends the slack.
+- [last-runs-at-scale](last-runs-at-scale.md): the main job after step 2,048, 200 ids, 256 PyTorch ranks, and recorded calls while servers are destroyed.
 - [windows-at-scale](windows-at-scale.md): the second run of 496 workers in windows, destroyed servers under a third holder, and 256 PyTorch ranks.
 - [windows-by-default](windows-by-default.md): which jobs would enter windows unasked, and why none does yet.
