@@ -77,7 +77,8 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Under an old map, a table that a restore had replaced once raised a false `TableDropped`.
 - Mending skips a table that is being loaded.
 - A paused worker of `embank bench --free-rows --stride 4` once died without a message, just as the shell that had started the test ended. [A like death of a server](design/release-checks.md) was that shell's SIGHUP.
-- In one run of `make chaos` on overloaded cores, two checkpoints of small tables took three and four minutes. One lane of the last audit once did not end within 120 s.
+- One lane of the last audit once did not end within 120 s.
+- On PyTorch 2.6, a rank of the example once hung after its last step. 17 more runs passed.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
@@ -86,10 +87,11 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Of the 366 earlier scripts, 335 were right at `046ec735`, and 25 when ported. Four fail alike on `6778d184`, one needs a build of 0.2, and one showed a regression that is now fixed. The ports are not in the repository.
 - Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
 - [Three outside audits](design/audit-runs.md) covered windows, the third holder, PyTorch jobs, forks and tokens. Each found a wrong answer, which is fixed, and none a loss. [The verdicts](../testing/audit/verdicts.md) are current.
-- CAMPAIGNS
-- [The release's checks](design/release-checks.md): RELEASE
+- [The final campaigns](design/final-campaigns.md) **fell far short:** 59 of 1,000 faults, 84 of 200 power cuts, 3,225 of 20,000 simulator seeds, 100 of 300 twin seeds, and 20 of the audit's 58 planted bugs, of which **one was missed.** The model checker passed. Earlier builds had 276 more faults and 4,500 more seeds.
+  They found that [a full cache changed a resumed job's bits](bugs/jobs/full-cache-remembers-its-peak.md), which is fixed. That fix and [one of a false alarm](bugs/README.md) came after the last audit.
+- [The release's checks](design/release-checks.md): a running cluster of `6778d184` upgrades with the same bits, and its programs run or have their upgrade step. `make demo` and the wheel passed from a fresh clone, some commits before the last. No GPU could be had, so NCCL has never run.
 - Several tests of daily training and of the example in windows ran only three times. Those of small packets and of a refused notice ran 25 times.
-- [Four checks are looser than before](design/second-reading-of-the-last-fixes.md#changed-tests), each with a reason that a second reader accepted.
+- [Four checks are looser than before](design/second-reading-of-the-last-fixes.md#changed-tests), and so is [the simulator's excuse for a loss amid a rebuild](bugs/testing/simulator-missed-a-log-that-gave-way.md), each with a reason that a second reader accepted.
 - `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
 
 ### What the rules cost
@@ -114,11 +116,11 @@ Native, DDP and FSDP2 jobs train in windows if their tables set a `stride`. [The
 | The gate: 0.05% of log loss, with an aim of 0.03% | Twelve lines stay at stride 4 for at most 0.039%, on one seed each. Spread visits, tagged visits and regulars cost at most 0.035%, **but only by leaving windows,** which the gate's script accepts for such traces. **Not run since [the slack can be suspended](design/tagged-visits.md):** `shop` with 64 floats, which stayed out, and dense bags of 200 ids, which **cost 0.22% in simulation.** The line at 65,536 samples was only simulated |
 | The defaults, without windows, on tagged visits | 0.020% as the mean of 24 seeds, from 0.17%. The suspension [also fires on some harmless jobs](design/attack-on-the-suspension.md), which then move **1.4 times the rows** |
 | The gate with DeepFM | MovieLens **0.073%,** and 0.083% without windows, so three seeds cannot decide. 0.012% with epochs of 300 steps |
-| [A round trip of 20 ms](design/long-rounds-measured.md): a step within 1.10 of the model | 1.08, from 1.6. This and the next two lines skip the ramp, and predate the present cap and turns |
-| The longest wait: 20 ms for a pause of 100; 50 for a kill; 20 for a pause of 300 at stride 16 | 8; 8; 15 ms, with the same digests |
-| 32 hosts on 32 servers: 1.15 of the model; 0.4 of the CPU | 1.07; 0.38 |
+| [A round trip of 20 ms](design/long-rounds-measured.md): a step within 1.10 of the model | 1.07 to 1.08, from 1.6. This and the next two lines skip the ramp |
+| The longest wait: 20 ms for a pause of 100; 50 for a kill; 20 for a pause of 300 at stride 16 | 7 to 9; 7 to 45; 9 to 10 ms. Four of twelve undisturbed runs had an untraced wait of 39 to 48 |
+| 32 hosts on 32 servers: 1.15 of the model; 0.4 of the CPU | 1.08; 0.30 to 0.40 |
 | DeepFM on 8 hosts, 5 ms away, at 0.93 of free rows | **0.73 and 0.80,** as without windows. Gloo's sum takes 6 to 9 ms |
-| Bytes of 64 hosts on a mature table, at 1.3 | **1.85,** under the earlier cap. 64 hosts with tiny batches send **11 times** the bytes |
+| Bytes of 64 hosts on a mature table, at 1.3 | **1.86,** once. 64 hosts with tiny batches send **11 times** the bytes |
 | No line of the scoreboard is slower | [None is slower, and none is clearly quicker](design/measuring-the-last-code.md) |
 | [496 native workers](design/last-runs-at-scale.md) after step 2,048, at 0.85 of free rows | **0.40,** in one run on poor machines: 220 ms a step, against 259 for `6778d184`. [Three short runs](design/windows-at-scale.md) with no ramp gave **0.47, 0.60 and 0.62** |
 | Their time beyond free rows, at half of `6778d184`'s | **0.76.** The short runs gave **0.88,** 0.32 and 0.30 |
@@ -155,7 +157,7 @@ CPU is given as a share of `6778d184`'s, from three runs in turn on a quiet mach
 | Three days through two kills, with each sample trained once, and both ways of scoring | In `make test` |
 | The reader gives 50,000 samples a second on one core | 58,000 to 86,000 from text, and 157,000 to 410,000 from Parquet |
 | A newcomer does three tasks with no wrong turn; another finds three places in the code | [A third model](design/a-third-newcomer.md) did all three, **but guessed or was misled in each,** and found the bug of the two tokens. The pages are mended, and untried since. It found the three places, which the page names |
-| A manual under 32,000 words; a comparison with DynamicEmb; plain names | WORDS; written from its documents; done |
+| A manual under 32,000 words; a comparison with DynamicEmb; plain names | Just under 32,000; written from its documents; done |
 
 ## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
 
@@ -167,7 +169,7 @@ Archives are the default for a new cluster on twelve machines or more. Three ful
 | [Destroyed servers under 496 workers](design/last-runs-at-scale.md): nothing lost, the same bits, 95% of the speed | Four of 30, two of them sharing a shard: no loss, and the same bits. Two recorded jobs beside it refuted no promise. The run had **0.7 of the speed** of a calm one with two copies. Shards had three holders again after 55 s, and later after **up to 196 s** |
 | The archive: 2% more RAM; 0.97 of the speed on links that are not full | 0.9% to 1.5% at 3 GB; 1.00 at 1 Gbit/s, and **0.96** with no cap. On full links it keeps 0.80 |
 | Budgets of 1 : 2 : 4 get copies in that ratio | 6, 12 and 24, against a coordinator with scripted servers |
-| A rebuild beside a newcomer, within 1.5 times one without | NEWCOMER |
+| A rebuild beside a newcomer, within 1.5 times one without | About 1.0. The loss of a neighbour next takes 2.5 times as long, with a newcomer or without |
 | [A rolling restart](design/restarts-copy-no-rows.md) copies under 5% of the rows; its longest step is 0.3 s | None; 0.08 s, with two copies of 592 MB on crowded cores. With archives none either. **Shards of 1 MB are copied several times over** |
 | A copy of 3 GB is rebuilt at 0.75 of the idle rate while training keeps 0.9 | **0.68 to 0.74,** while training keeps 0.97 |
 | After two losses a shard of 3 GB serves again, within 1.5 times a restart | 0.91 to 0.97 |
