@@ -23,10 +23,68 @@ The builds were `checked`, but for the planted ones. Runs that were cut short ar
 |---|---|---|
 | `windows` 930000098: other bits than a calm run | The product: [a full cache remembered its peak through a drain](../bugs/jobs/full-cache-remembers-its-peak.md) | Fixed |
 | `repeatable` 930000028: forked | The stated limit. A new backup's full disk gave up the kept log, and the primary's disk was wiped before the rebuild ended. The shard stayed down until the checker accepted the loss | The checker allows for it |
-| `archives` 930001315: no rest in time | Three rebuilds and then four archives, at 1 KiB/s and about 38 s each. They were still ending one after another when we stopped reading, at 132 s. So the deadline is probably still too short | **Open** |
-| Chaos 9300001: `HostMissing` "while all are well", in five jobs, with no wrong row | Twice, some hosts and a deposed primary were cut off from the coordinators for 7 s. The hosts that had followed the failover seem to have called those missing, as a coordinator's word allows after 5 s. The record does not say which hosts were cut off, so that is inferred. Either the rule or the product is wrong | **Open** |
-| `removed-row-returns` was not noticed | Its trial has one deletion that can return, and only if its extent outlives the next trim. It was caught at `a9603353` | **Open,** and not traced |
-| Chaos 9300000: a checkpoint took 619 s, and the run was ended unjudged after 76 faults | See "Not traced" below | **Open** |
+| `archives` 930001315: no rest in time | [Slow copies, one after another](#a-recovery-with-more-than-four-copies). The checker's deadline allows for too few | **Open** |
+| Chaos 9300001: `HostMissing` "while all are well", in five jobs, with no wrong row | The product: [a deposed primary calls healthy hosts gone](#a-deposed-primary-calls-healthy-hosts-gone) | **Open** |
+| `removed-row-returns` was not noticed | [Its trial has one chance](#one-chance-for-a-removed-row), which a compaction probably took | **Open** |
+| Chaos 9300000: a checkpoint took 619 s, and the run was ended unjudged after 76 faults | Probably the product: [a rest after every four removals](#a-checkpoint-rests-after-every-four-removals) | **Open** |
+
+## The four stray failures
+
+These were traced from logs, records and code, and one replay. No fix below has been built or tried.
+
+### A checkpoint rests after every four removals
+
+**Seen.** Two checkpoints of small tables took 171 and 235 s in seed 810000, and one took 619 s in seed 9300000. There was no fault, but the cores were overloaded. In the other runs they took 1 to 8 s.
+During the 619 s the servers logged nothing, no shard changed, and deltas were exported 72 to 126 times a minute. So the cluster was well.
+
+**In the code.** A checkpoint of changes begins with the ids that were removed since its base, in one batch for each log entry, however few ids that has (`RemovedIds`).
+`SnapshotReader::take` counts each batch as one of a chunk's four blocks. After each chunk, a shard that is being trained rests 11 times as long as the chunk took, up to 0.5 s.
+If the rows are relayed through the caller, that time includes the round trip. So with round trips of 45 ms a shard passes only eight batches a second, and a table remembers up to 9,362. The release counts blocks in the same way.
+
+**Inferred.** This is what those checkpoints waited for. It takes a base, a relay, and frequent removals, as the sweeps of a `ttl` make. The audit relays when its seed divides by three. We read the bases off each run's scenarios or faults.
+
+| Seeds | Relayed | A base from among the faults | Checkpoints |
+|---|---|---|---|
+| 810000, 9300000 | Yes | Yes | Slow |
+| 810018 | Yes | No | Quick |
+| 810001, 810010 | No | Yes | Quick |
+
+The time would come to about 5,000 batches in one shard for 619 s. Each checkpoint would also inherit the removals made during the last, which fits 171 and then 235 s.
+The files and records of those runs are gone, so no batch was counted, no round trip was measured, and it was not reproduced. Nothing points to archives, or to verification, which were our first guesses.
+
+**A fix.** Have `Snapshot::next_removed` join a table's successive batches, up to `MAX_BATCH_IDS` ids. Until then, `--checkpoint-root` takes the round trip out of the rests.
+
+### A deposed primary calls healthy hosts gone
+
+**The rule** is promise 9's "no host is called missing while all are well, whatever befalls the servers". The checker is right. No row was wrong and no update was lost, but a program that believes the error gives up healthy hosts.
+
+**Seen.** Twice, one server and one host of each job were cut off from the coordinators for 7 s, and from nobody else. The logs name servers 0 and 1, and the scenarios then pick hosts 0 and 1.
+Just those hosts raised the error, and they named peers that were **not** cut off. So our first guess had it backwards: no coordinator's word was involved.
+
+**Cause, inferred from the code and the times.** The peers follow the failover, and hang up on the old primary. The host that cannot hear of it stays there, with a part staged.
+That primary has lost its lease, and so sends no notices of its own accord. But `Rounds::stage` answers a repeated part with a notice without looking at the lease, and after 5 s that calls the peers gone.
+A host repeats an unanswered part after 2 s, and again 4 s later. The errors came about 6 s after the steps had stalled, in the second case within 30 ms of each other in all five jobs. The release has the same lines.
+
+**A fix.** In `Rounds::stage`, answer a repeat with a notice only if `primary.has_lease(core)`, as `advance_rounds` does for the regular ones.
+
+### One chance for a removed row
+
+**Seen.** The trial has four power cuts, each followed by a check. The third check makes the first deletion, so only the fourth can see a row return. It ran, and found none.
+One server's logs show that all its shards were trimmed in between, so the lack of a flush is ruled out there.
+
+**Inferred.** The planted bug leaves out tombstones, which matters only while an old extent still holds the row. Each flush rewrites about 0.5 MiB of wide rows in a shard, and a compaction begins at about 1.2 MiB of garbage.
+So one is due at about the fourth flush, and it would have dropped that extent. Then nothing could return, and the checker missed nothing. The disks are gone, and compactions are not logged.
+
+**A fix.** Six power cuts instead of four would give three chances. A batch of lasting rows, large enough to put off compaction, would be surer.
+
+### A recovery with more than four copies
+
+**Seen in a replay.** The recovery begins at 21 s, when an empty fourth server starts. A copy takes about 38 s at 1 KiB/s. After the rebuilds, four archives are finished at 93, 112, 132 and 151 s.
+Two shards then swap their backup and archive, and at 165.6 s two moves begin to even out the servers. The deadline, of four copies, falls just then, with every shard active and fully replicated.
+
+**Inferred.** Nothing is stuck, and the deadline is too short. No copy was repeated among those. We did not see it come to rest, since that needs another build.
+
+**A fix.** `COPIES_IN_A_RECOVERY` would have to grow with the shards and their holders. That loosens the checker, so it needs a second reader.
 
 ## Before the freeze
 
@@ -45,10 +103,6 @@ These ran on a machine whose load was three to eight times its cores, on builds 
 | 55 of the audit's 58 planted bugs | `a9603353` | 0 | All caught |
 
 Two further runs of `make chaos` were ended in their first minutes to take up newer code, and were not judged.
-
-**Not traced.** In seed 810000 two checkpoints of small tables took 171 and 235 s, with no fault, on cores that the run and others' builds kept full. In the other runs they took 1 to 8 s.
-That run's first checkpoint had 68 MB of rows from the disk, so we guessed at the rests of its verification. Seed 810010 had such a checkpoint too, and was quick.
-Seed 9300000 then took 619 s for one, without that scenario, so the guess is doubtful. Both slow runs had archives, but so had 810001, which was quick.
 
 ## False alarms that were mended
 
