@@ -245,6 +245,7 @@ def test_the_guides_recipe(tmp_path, monkeypatch):
 
         exec(recipe.replace("s3://models", str(shared.root)), defined := {})
         defined["experiment"](shared.address, Model(), train_fork)
+        monkeypatch.delenv("EMBANK_TOKEN")  # The operator's command has its own, in a file.
         assert losses == [log_loss(model, 0)] and "exp" not in shared.run("tables list")
 
 
