@@ -88,7 +88,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
 - [Three outside audits](design/audit-runs.md) covered windows, the third holder, PyTorch jobs, forks and tokens. Each found a wrong answer, which is fixed, and none a loss. [The verdicts](../testing/audit/verdicts.md) are current.
 - [The final campaigns](design/final-campaigns.md) **fell far short:** 59 of 1,000 faults, 84 of 200 power cuts, 3,225 of 20,000 simulator seeds, 100 of 300 twin seeds, and 20 of the audit's 58 planted bugs, of which **one was missed.** The model checker passed. Earlier builds had 276 more faults and 4,500 more seeds.
-  They found that [a full cache changed a resumed job's bits](bugs/jobs/full-cache-remembers-its-peak.md), which is fixed. That fix and [one of a false alarm of expiry](bugs/retention/waiting-call-passed-on-a-date.md) came after the last audit. A false `HostMissing` and very slow checkpoints are open, with no case, and their causes are only inferred.
+  They found that [a full cache changed a resumed job's bits](bugs/jobs/full-cache-remembers-its-peak.md), which is fixed. That fix and [one of a false alarm of expiry](bugs/retention/waiting-call-passed-on-a-date.md) came after the campaigns. The audit was repeated after both, and refuted nothing. A false `HostMissing` and very slow checkpoints are open, with no case, and their causes are only inferred.
 - [The release's checks](design/release-checks.md): a running cluster of `6778d184` upgrades with the same bits, and its programs run or have their upgrade step. `make demo` and the wheel passed from a fresh clone, some commits before the last. No GPU could be had, so NCCL has never run.
 - Several tests of daily training and of the example in windows ran only three times. Those of small packets and of a refused notice ran 25 times.
 - [Four checks are looser than before](design/second-reading-of-the-last-fixes.md#changed-tests), and so is [the simulator's excuse for a loss amid a rebuild](bugs/testing/simulator-missed-a-log-that-gave-way.md), each with a reason that a second reader accepted.

@@ -42,6 +42,9 @@ The 313 older verdicts were judged anew against the present documents and known 
 
 **Not tried:** a GPU; separate machines; a release build; a power cut that loses unsynced writes; S3; etcd under teams' tokens; TorchRec and torchft; `"keep going"` under faults; more than four ranks; a third holder's or a resumed copy's new paths, which had an attack of their own.
 
+**After the last two fixes,** all 23 of its runs were repeated on a release build of `02b450a1`, with seeds from 501, at once on 32 cores. None refuted a line, in 338 trials and 323,000 recorded calls under 206 faults.
+In one of the two records the checker missed one of its own contrived faults, an early expiry. It had caught that before, and we did not trace the miss. So that record says little about expiry.
+
 ## The first audit of 0.5
 
 Random faults seldom hit the few milliseconds in which a job enters or leaves windows. So four trainer processes waited at a gate before a chosen stage, a paused server or a cut link held them in it, and the fault came then.
