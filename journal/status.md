@@ -57,6 +57,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - A `warm_start` that may only read, and copies for longer than its source keeps a save, raises after 20 tries.
 - Hooks that are written in C++, or sit on an output's `grad_fn`, still run for a table that is fetched with others and not used.
 - The example cannot notice a text file that was cut exactly at a line's end.
+- A free-running host that leaves its job while a colleague still pushes can be warned that someone else writes the table. That failed a test in one run of 150, so its hosts now both drain before either leaves.
 - A failover restarts expiry's wait for a dead writer. Only trainers' data connections fall back to small packets. The sizing guide's disks were not checked after two losses.
 - After the source changes, a stale build of the extension imports without complaint.
 - False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
