@@ -157,6 +157,52 @@ def test_a_fork_has_another_num_embeddings_only_if_told(client, tmp_path, prod):
     assert torch.equal(rows(fork), rows(prod[0]))
 
 
+def test_a_fork_leaves_a_frozen_table_to_the_job_that_trains_it(client, tmp_path, prod):
+    def fork_of(own, users):
+        fork = converted(own, include=lambda name, _: name == "ads", if_exists="keep")
+        converted(own, fork, prefix=users, if_exists="keep").users.requires_grad_(False)
+        return fork
+
+    with embank.connect(client.address) as own:
+        embank.torch.warm_start(tmp_path, fork := fork_of(own, "prod."))
+        assert torch.equal(rows(fork), rows(prod[0]))
+        train(*prod, [5])  # Its table has not been replaced.
+    train(rival := converted(client, prefix="rival."), embank.torch.Optimizer(rival), [6])
+    before = rows(prod[0]), rows(rival)
+    for users in "prod.", "rival.":
+        with embank.connect(client.address) as own, embank.torch.replace_current_rows():
+            with pytest.raises(embank.torch.RowsMismatch, match=f"has trained the table '{users}users'"):
+                embank.torch.warm_start(tmp_path, fork := fork_of(own, users))
+            embank.torch.warm_start(tmp_path, fork, skip=["users.weight"])
+    assert all(map(torch.equal, before, (rows(prod[0]), rows(rival))))
+    train(*prod, [7])
+
+
+@pytest.mark.parametrize("optimizer_state", [False, True])
+def test_a_fork_that_restarts_replaces_its_own_tables_frozen_or_not(client, tmp_path, prod, optimizer_state):
+    for seed in range(2):
+        train(*prod, [seed])
+        embank.torch.save(tmp_path, {"model": prod[0]})
+        with embank.connect(client.address) as own:
+            (fork := converted(own, if_exists="keep")).users.requires_grad_(False)
+            embank.torch.warm_start(tmp_path, fork, optimizer_state=optimizer_state)
+            assert torch.equal(rows(fork), rows(prod[0]))
+            train(fork, embank.torch.Optimizer(fork), [9])
+
+
+def test_a_fork_replaces_the_saved_table_itself_only_if_told_once_that_has_moved_on(client, tmp_path, prod):
+    saved = rows(prod[0])
+    train(*prod, [5])
+    with embank.connect(client.address) as own:
+        fork = converted(own, prefix="prod.", if_exists="keep")
+        with pytest.raises(embank.torch.RowsMismatch, match="replace_current_rows"):
+            embank.torch.warm_start(tmp_path, fork)
+        assert torch.equal(rows(fork), rows(prod[0])) and not torch.equal(rows(fork), saved)
+        with embank.torch.replace_current_rows():
+            embank.torch.warm_start(tmp_path, fork)
+        assert torch.equal(rows(fork), saved)
+
+
 def test_a_fork_takes_the_next_save_if_its_own_has_just_gone(client, tmp_path, prod, monkeypatch):
     def find_late(rows):
         if saves_left and saves_left.pop():

@@ -191,6 +191,8 @@ pub struct FetchedRows {
     pub(crate) is_committed: bool,
     /// The date of gradients that are computed from them, unless they were only read.
     pub looked_up: Option<Stamp>,
+    /// The oldest news that any of the call's rows was checked against. Whoever keeps them counts the read delay from here.
+    pub as_of: Stamp,
 }
 
 impl FetchedRows {

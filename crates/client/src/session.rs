@@ -194,6 +194,8 @@ pub struct Rows {
     /// The date of gradients that are computed from them, unless they were only read. It is a reading of the machine's
     /// monotonic clock, so any of the machine's caches understands it.
     pub looked_up: Option<Stamp>,
+    /// On the same clock: they are within the read bound of all that their shards had acknowledged by then.
+    pub as_of: Stamp,
 }
 
 /// What a call returns, apart from rows.

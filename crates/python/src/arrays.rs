@@ -18,9 +18,7 @@ use std::sync::{Arc, Mutex};
 
 use embank_client::{Arena, Values};
 use numpy::ndarray::ArrayViewD;
-use numpy::{
-    Element, PyArrayDescrMethods, PyArrayDyn, PyArrayMethods, PyUntypedArray, PyUntypedArrayMethods,
-};
+use numpy::{Element, PyArrayDyn, PyArrayMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 
@@ -136,48 +134,6 @@ impl<T: Element + Copy> Array<T> {
 
     pub fn into_object(self) -> Py<PyAny> {
         self.owner
-    }
-}
-
-/// The bytes of each item in an array of any type and strides.
-pub(crate) struct Items<'a> {
-    start: *const u8,
-    bytes: usize,
-    pub count: usize,
-    pub shape: &'a [usize],
-    /// Unless it is C-contiguous.
-    strides: Option<&'a [isize]>,
-}
-
-impl<'a> Items<'a> {
-    pub fn new(array: &'a Bound<'_, PyUntypedArray>) -> Self {
-        // SAFETY: the object is a live array.
-        let start = unsafe { (*array.as_array_ptr()).fields.data }.cast();
-        let strides = (!array.is_c_contiguous()).then(|| array.strides());
-        Self { start, bytes: array.dtype().itemsize(), count: array.len(), shape: array.shape(), strides }
-    }
-
-    /// All of them, if they follow each other.
-    pub fn in_order(&self) -> Option<&'a [u8]> {
-        let is_in_order = self.strides.is_none() && self.count > 0;
-        // SAFETY: the array has so many items there, and any bits are valid as bytes.
-        is_in_order.then(|| unsafe { std::slice::from_raw_parts(self.start, self.count * self.bytes) })
-    }
-
-    /// The item at this `place` in C's order.
-    #[inline]
-    pub fn get(&self, mut place: usize) -> &'a [u8] {
-        assert!(place < self.count);
-        let offset = match self.strides {
-            None => (place * self.bytes) as isize,
-            Some(strides) => self.shape.iter().zip(strides).rfold(0, |offset, (size, stride)| {
-                let index = place % size;
-                place /= size;
-                offset + index as isize * stride
-            }),
-        };
-        // SAFETY: each index is within the array's shape, and any bits are valid as bytes.
-        unsafe { std::slice::from_raw_parts(self.start.offset(offset), self.bytes) }
     }
 }
 

@@ -1,20 +1,11 @@
 //! Quick looks at the arrays of a model's input, of which a batch may have hundreds.
 
 use embank_rows::mix;
-use numpy::{PyArray1, PyUntypedArray};
+use numpy::PyArray1;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::arrays::{Array, Items};
-
-/// A batch with up to so many values is read in full.
-const VALUES_READ_IN_FULL: usize = 1 << 16;
-/// Of an array in a larger one, such as images or a whole graph. A loader that refills it changes most of it.
-const MOST_SAMPLES: usize = 4096;
-/// So many samples follow each other, since they share a cache miss.
-const RUN: u64 = 8;
-/// The golden ratio spreads the samples over all rows and columns.
-const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+use crate::arrays::Array;
 
 /// The lengths of bags of so many `ids` in all, unless each has one. The `offsets` end with that number if they `have_last`.
 #[pyfunction]
@@ -40,28 +31,11 @@ pub(crate) fn bag_lengths<'py>(
     Ok(lengths.iter().any(|&it| it != 1).then(|| PyArray1::from_vec(offsets.py(), lengths)))
 }
 
-/// A hash of the shapes of these `arrays` and of their values, or of samples if they are many.
+/// A hash of all the bytes of these `arrays`.
 #[pyfunction]
-pub(crate) fn fingerprint(arrays: Vec<Bound<'_, PyUntypedArray>>) -> u64 {
-    let arrays = Vec::from_iter(arrays.iter().map(Items::new));
-    let is_small = arrays.iter().map(|it| it.count).sum::<usize>() <= VALUES_READ_IN_FULL;
-    arrays.iter().fold(0, |hash, items| {
-        let hash = items.shape.iter().fold(hash, |hash, &size| mix(hash ^ size as u64).wrapping_add(GOLDEN));
-        let is_whole = is_small || items.count <= VALUES_READ_IN_FULL / arrays.len();
-        if let Some(bytes) = items.in_order().filter(|_| is_whole) {
-            return mix(hash ^ crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes));
-        }
-        let samples = if is_whole { items.count } else { MOST_SAMPLES.min(items.count / 64 + RUN as usize) };
-        (0..samples as u64).fold(hash, |sum, sample| {
-            let start = (u128::from((sample / RUN).wrapping_mul(GOLDEN)) * items.count as u128) >> 64;
-            let place =
-                if is_whole { sample } else { (start as u64 + sample % RUN).min(items.count as u64 - 1) };
-            let spread = sample.wrapping_mul(GOLDEN);
-            let (words, rest) = items.get(place as usize).as_chunks();
-            let rest = rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
-            sum.wrapping_add(mix(words
-                .iter()
-                .fold(spread ^ rest, |hash, &it| mix(hash ^ u64::from_ne_bytes(it)))))
-        })
+pub(crate) fn fingerprint(arrays: Vec<Bound<'_, PyAny>>) -> PyResult<u64> {
+    arrays.iter().try_fold(0, |hash, array| {
+        let bytes = Array::<u8>::contiguous(array)?;
+        Ok(mix(hash) ^ crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes.get()))
     })
 }

@@ -19,6 +19,8 @@ pub(crate) struct Pack {
     distinct: OnceLock<Distinct>,
     /// See [`Self::looked_up`].
     looked_up: AtomicI64,
+    /// The oldest news that the rows of its latest fetch were checked against.
+    pub as_of: AtomicI64,
     /// The packs that it was [`Self::joined`] from. They have its ids and its date.
     joined: Vec<Arc<Pack>>,
 }
@@ -34,7 +36,15 @@ pub(crate) struct Distinct {
 impl Pack {
     /// There must be at most [`Batch::MAX_IDS`], and `ends` must rise to their number.
     pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>) -> Self {
-        Self { ids, ends, padding, distinct: OnceLock::new(), looked_up: NEVER.into(), joined: Vec::new() }
+        Self {
+            ids,
+            ends,
+            padding,
+            distinct: OnceLock::new(),
+            looked_up: NEVER.into(),
+            as_of: 0.into(),
+            joined: Vec::new(),
+        }
     }
 
     /// One pack for the tables of all these `packs`, in their order. Nothing is copied or worked out yet.

@@ -1,6 +1,7 @@
 //! The calls of `embank._packed`, on the ids of many tables at once. No row or gradient is copied on their way.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use embank_client::{Error, Fetch, Values};
 use embank_rows::{MAX_GRADIENT, RowId, check_gradients, largest_magnitude};
@@ -84,6 +85,12 @@ impl Packed {
     #[getter]
     fn date(&self) -> PyResult<Option<i64>> {
         Ok(self.pack.get()?.looked_up().map(|it| it.0))
+    }
+
+    /// How many seconds ago the shards last vouched for all the rows of the fetch that it was last in.
+    #[getter]
+    fn age(&self) -> PyResult<f64> {
+        Ok(embank_client::stamp_now().0.saturating_sub(self.pack.get()?.as_of.load(Relaxed)) as f64 / 1e9)
     }
 
     /// Has its gradients count as no younger than a lookup of this `date`, by default one that returns now.
@@ -316,9 +323,12 @@ pub(crate) fn fetch_packed<'py>(
             .iter()
             .flat_map(|(pack, tables, _)| tables.iter().map(Arc::as_ref).zip(&pack.distinct().batches));
         let fetch = if is_read { Fetch::Read } else { Fetch::Lookup };
-        let mut rows =
-            embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?.into_iter().peekable();
+        let asked = embank_client::stamp_now();
+        let rows = embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?;
+        let as_of = rows.iter().map(|it| it.as_of).fold(asked, Ord::min);
+        let mut rows = rows.into_iter().peekable();
         let found = work.iter().map(|(pack, tables, _)| {
+            pack.as_of.store(as_of.0, Relaxed);
             let mut values = Vec::with_capacity(tables.len());
             for part in pack.parts() {
                 part.set_looked_up(rows.peek().and_then(|it| it.looked_up));

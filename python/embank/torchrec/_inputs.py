@@ -12,6 +12,7 @@ from itertools import count
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
+import numpy as np
 import torch
 from torchrec import KeyedJaggedTensor
 
@@ -83,7 +84,8 @@ def _contents_of(parts: list[Any]) -> object:
     on_cpu = [it.detach() for it in tensors if it.is_cpu]
     arrays = [(it.view(torch.float16) if it.dtype == torch.bfloat16 else it).numpy() for it in on_cpu]
     writes = [it._version for it in tensors if not (it.is_cpu or it.is_inference())]
-    return [it.shape for it in tensors], fingerprint(arrays), writes
+    contents = fingerprint([np.ascontiguousarray(it).view(np.uint8) for it in arrays])
+    return [it.shape for it in tensors], contents, writes
 
 
 def _copy(features: Any) -> Any:

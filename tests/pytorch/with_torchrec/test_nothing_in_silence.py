@@ -4,12 +4,15 @@ from itertools import permutations
 
 import pytest
 import torch
-from pair import Job, assert_close, batches, new_rows, on_ranks
+import torchrec
+from pair import CPU, META, Job, assert_close, batches, new_rows, on_ranks
+from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
 from torchrec.optim import RowWiseAdagrad
 
 import embank
 from embank.torch import RowsMismatch
+from embank.torchrec import Rows
 
 
 def track_deltas(client, _folder):
@@ -66,3 +69,22 @@ def move_to_the_other_adagrad(client, _folder):
 
 def test_the_other_kind_of_adagrad_is_refused_before_any_weight_changes(cluster, tmp_path):
     on_ranks(1, move_to_the_other_adagrad, cluster, tmp_path)
+
+
+def edit_a_large_batch_that_was_read_ahead(client, _folder):
+    def batch():
+        ids = torch.zeros(100_000, dtype=torch.int64)
+        return torchrec.KeyedJaggedTensor(["ad"], ids, lengths=torch.tensor([len(ids)])).to(CPU)
+
+    config = torchrec.EmbeddingBagConfig(9, 4, "ads", feature_names=["ad"], init_fn=torch.nn.init.zeros_)
+    rows = Rows(client)
+    bags = torchrec.EmbeddingBagCollection([config], device=META)
+    model = DistributedModelParallel(bags, sharders=rows.sharders())
+    rows.tables[0].overwrite([1], torch.ones(1, 4))
+    for at, it in enumerate([batch() for _ in range(8)]):
+        it.values()[12_345 + at] = 1
+        assert model(it).values().tolist() == [[1] * 4]
+
+
+def test_one_id_that_is_changed_in_a_large_batch_counts(cluster, tmp_path):
+    on_ranks(1, edit_a_large_batch_that_was_read_ahead, cluster, tmp_path)

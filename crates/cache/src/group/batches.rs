@@ -108,16 +108,25 @@ impl Batches {
     }
 
     /// Adds batches that a lookup in `step` has and nobody has announced. Returns each one's pack and section.
+    ///
+    /// A batch that a job looks up again in its step is held already, and leaves no trace. A trainer repeats a lookup when
+    /// its rows have grown old, and such timing must not decide which other batches stay.
     pub fn add_looked_up(
         &mut self,
         batches: &[(&Table, &Arc<Batch>)],
         step: u64,
         packer: &mut Packer,
     ) -> Vec<(usize, usize)> {
-        let shares = Vec::from_iter(batches.iter().map(|it| self.room.take_recent(it.0, it.1)));
+        let shares = Vec::from_iter(batches.iter().map(|&(table, batch)| {
+            let holds =
+                |it: &Known| it.step == step && it.find(table.handle, batch, Stage::LookedUp).is_some();
+            let is_repeat = self.has_job && self.known.iter().any(holds);
+            if is_repeat { Share::None } else { self.room.take_recent(table, batch) }
+        }));
         let places = self.add(batches, &shares, step, None, packer);
-        for &(known, section) in &places {
-            self.known[known].advance(section, Stage::LookedUp, &mut self.room);
+        for (&(known, section), share) in places.iter().zip(shares) {
+            let stage = if share.is_recent() { Stage::LookedUp } else { Stage::Over };
+            self.known[known].advance(section, stage, &mut self.room);
         }
         places
     }

@@ -90,6 +90,7 @@ impl Fetches {
             return Poll::Pending;
         }
         let rows = Vec::from_iter(fetches.iter().map(|it| &self.all[&it.0].rows));
+        let as_of = fetches.iter().map(|it| self.all[&it.0].as_of).min().unwrap_or_default().into();
         Poll::Ready(
             places
                 .iter()
@@ -98,6 +99,7 @@ impl Fetches {
                     section,
                     is_committed: commit.is_some(),
                     looked_up: None,
+                    as_of,
                 })
                 .collect(),
         )

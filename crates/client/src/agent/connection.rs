@@ -82,6 +82,7 @@ impl Connection {
             rows: Vec::new(),
             versions: Place::default(),
             looked_up: None,
+            as_of: Default::default(),
             hot_rows: Vec::new(),
             transfer: Transfer::default(),
         })

@@ -98,6 +98,7 @@ fn take_rows(
             values,
             versions: take_array(&mut versions, versions_of(operand))?,
             looked_up: reply.looked_up,
+            as_of: reply.as_of,
         });
     }
     Some(())

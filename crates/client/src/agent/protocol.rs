@@ -115,6 +115,8 @@ pub struct Reply {
     pub(super) versions: Place,
     /// The date of a lookup.
     pub(super) looked_up: Option<Stamp>,
+    /// The oldest news that its rows were checked against.
+    pub(super) as_of: Stamp,
     /// Those of an [`Answer::HotRows`].
     pub(super) hot_rows: Vec<LentRows>,
     pub(super) transfer: Transfer,

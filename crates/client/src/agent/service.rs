@@ -32,6 +32,7 @@ struct Found {
     rows: Vec<Place>,
     versions: Place,
     looked_up: Option<Stamp>,
+    as_of: Stamp,
     hot_rows: Vec<LentRows>,
     buffers: Offered,
 }
@@ -58,6 +59,7 @@ impl<C: Calls> Service<C> {
             rows: found.rows,
             versions: found.versions,
             looked_up: found.looked_up,
+            as_of: found.as_of,
             hot_rows: found.hot_rows,
             transfer: self.loans.lend(found.buffers),
         })
@@ -123,7 +125,7 @@ impl<C: Calls> Service<C> {
         let (mut found, mut versions) = (Found::default(), Vec::new());
         for (part, rows) in parts.iter().zip(fetched) {
             found.rows.push(self.loans.offer(&rows.in_place(), &mut found.buffers)?);
-            found.looked_up = rows.looked_up;
+            (found.looked_up, found.as_of) = (rows.looked_up, rows.as_of);
             if part.payload == Payload::Versions {
                 versions.extend(rows.versions());
             }

@@ -169,7 +169,10 @@ impl Calls for Trainer {
                         return Ok((Answer::Accepted { pending }, Vec::new()));
                     }
                     let (answer, mut rows) = Answer::with_rows(outcome);
-                    rows.iter_mut().for_each(|it| shift(&mut it.looked_up, shared.origin_ns));
+                    for it in &mut rows {
+                        shift(&mut it.looked_up, shared.origin_ns);
+                        it.as_of = Stamp(it.as_of.0.saturating_add(shared.origin_ns));
+                    }
                     return Ok((answer, rows));
                 }
             },
@@ -184,8 +187,12 @@ impl Session for Trainer {
         for (rows, operand) in fetched.iter().zip(operands) {
             let wants_versions = matches!(operand.floats, Floats::Wanted { versions: true });
             let versions = if wants_versions { rows.versions().collect() } else { Vec::new() };
-            operand.floats =
-                Floats::Found(Rows { values: rows.in_place(), versions, looked_up: rows.looked_up });
+            operand.floats = Floats::Found(Rows {
+                values: rows.in_place(),
+                versions,
+                looked_up: rows.looked_up,
+                as_of: rows.as_of,
+            });
         }
         Ok(answer)
     }

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+import time
 from collections import defaultdict, deque
 from collections.abc import Sequence, Set
 from itertools import chain, compress, islice
@@ -10,6 +11,7 @@ from operator import attrgetter
 from typing import TYPE_CHECKING, Any
 from weakref import ref
 
+import numpy as np
 import torch
 
 from embank import _packed
@@ -17,7 +19,7 @@ from embank.torch import _device
 from embank.torch.modules._stacks import Stack, split_by, stacks_of
 from embank.torch.tensors._autograd import attach
 from embank.torch.tensors._kernels import Form, Wanted, rows_by_part
-from embank.torch.tensors._lookup import Asked, Call, fetch
+from embank.torch.tensors._lookup import Asked, Call, fetch, seconds_to_keep
 from embank.torch.tensors._pooling import form_of_offsets
 from embank.torch.tensors._trainer import Trainer
 
@@ -102,7 +104,7 @@ class Group:
     def __init__(self, modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> None:
         self._modules, self._calls, self.is_for_training = modules, calls, training
         self.keys, self.taken = {it._key for it in modules}, 0
-        self._table, self._fetched_in = modules[0].tables[0], None
+        self._table, self._fetched_in, self._expiry = modules[0].tables[0], None, 0.0
         for module, call in zip(modules, calls, strict=True):
             call.group = self
             module._calls.ready.append(call)
@@ -113,11 +115,20 @@ class Group:
         return [Group(*it, training) for it in split_by(_OWNERS, modules, calls)]
 
     def serve(self, call: Call) -> None:
-        """Gives the call its rows, unless they were fetched before a write that they would lack."""
+        """Gives the call its rows, unless they were fetched before a write that they would lack.
+
+        Rows that have grown old are looked up again. If they are the same, the call keeps its output, since
+        timing must not decide in which order gradients are added up.
+        """
         if self._fetched_in is None:
-            self._fetch()
+            if seconds_to_keep(self._table.client):  # Otherwise each call has to ask for itself.
+                self._fetch()
         elif self._fetched_in != self._state():
             call.rows, call.prepared = (), None
+        elif time.monotonic() >= self._expiry:
+            rows = fetch(self._modules[0]._bank, call.packs, self.is_for_training)
+            if not (call.rows and all(map(np.array_equal, rows, call.rows))):
+                call.rows, call.prepared = rows, None
         call.group, self.taken = None, self.taken + 1
 
     def end(self) -> bool:
@@ -144,6 +155,7 @@ class Group:
         packs = [it.packs(calls) for it in stacks]
         rows = iter(fetch(modules[0]._bank, [*chain.from_iterable(packs)], self.is_for_training))
         self._fetched_in = self._state()  # type: ignore[assignment]
+        self._expiry = time.monotonic() - packs[0][0].age + seconds_to_keep(self._table.client)
         # A pass through a shared node reaches all its tables' signals. To a static graph, one that the first
         # step left out would be a change.
         may_share = not ((reducer := modules[0]._bank.reducer) and reducer.has_static_graph())

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import io
 import os
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from typing import Any
@@ -14,10 +14,10 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 
-from embank import CheckpointNotFound, FileMissing, Save, UpdatesLost, _native
+from embank import Checkpoint, CheckpointNotFound, FileMissing, Save, Table, UpdatesLost, _native
 from embank._config import Init
 from embank._save_files import own_tables
-from embank.torch._errors import RowsMismatch
+from embank.torch._errors import RowsMismatch, is_replacing
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import end_jobs_of_other_models, refuse_declared_jobs, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
@@ -25,10 +25,11 @@ from embank.torch.saves._cut import between_jobs, tables_of
 from embank.torch.saves._renamed import features_of
 from embank.torch.saves._save_folder import SaveFolder
 from embank.torch.saves._table_checkpoint import banks_of, find_checkpoint, fits_init
-from embank.torch.state._ownership import on_any_rank
+from embank.torch.state._loading import has_only_own_steps
+from embank.torch.state._ownership import Notes, on_any_rank, trainable
 from embank.torch.tensors._bank import UNBOUNDED
 from embank.torch.tensors._moment_tensor import MomentTensor
-from embank.torch.tensors._moments import REPLACED, record_of
+from embank.torch.tensors._moments import REPLACED, is_untrained, record_of
 from embank.torch.tensors._weight import Weight
 
 _MOST_SAVES_TRIED = 20
@@ -64,7 +65,8 @@ def warm_start(
 
     Raises:
         RowsMismatch: It names all that only one side has, or that has another shape, or another ``init``
-            than the script names, and is not in ``skip``. Nothing has changed.
+            than the script names, and is not in ``skip``. Or another program has trained a table that is
+            frozen here, or has trained the saved table itself since the save. Nothing has changed.
         FileMissing: The rows were deleted while they were copied. Given a folder, it has then tried the
             latest save again, up to 20 times. Nothing has changed. Have the source keep more saves.
 
@@ -161,7 +163,7 @@ class WarmStart:
     def _copy(self, with_state: bool, init: Init | None) -> None:
         ranks, client = self._ranks, self._banks[0].client
         tables = [it for it in tables_of(self._banks) if it.name in self.sources]
-        saved = ranks.on_first(lambda: find_checkpoint(self._rows)[0]) or {}
+        saved, checkpoint = ranks.on_first(lambda: find_checkpoint(self._rows))
         for table in tables:
             # The table takes the saved one, so the script could neither restart nor roll back.
             named, theirs = table._named.get("init", init), saved.get(self.sources[table.name])
@@ -174,8 +176,9 @@ class WarmStart:
                 f"the save in {self._url} does not fit the model: {'; '.join(misfits)}. Name in `skip` what "
                 "is to be left out."
             )
-        pairs = on_any_rank(((saved, own) for own, saved in self.sources.items()), ranks)
         ranks.on_all(lambda: refuse_declared_jobs(tables))
+        pairs = self._pairs_to_copy(tables, checkpoint)
+        tables = [it for it in tables if (self.sources[it.name], it.name) in pairs]
 
         def flush() -> None:
             with suppress(UpdatesLost, *REPLACED):
@@ -202,6 +205,45 @@ class WarmStart:
             ranks.on_first(restore)
             end_jobs_of_other_models(tables, ranks)
             ranks.on_all(reopen)
+
+    def _pairs_to_copy(self, tables: Sequence[Table], checkpoint: Checkpoint) -> list[tuple[str, str]]:
+        """Raises if a copy would discard another program's steps. A frozen table with the saved rows stays.
+
+        A table that the model may train counts as its own, since the fork may have crashed before its first
+        save. The saved table itself does not, while the job that saved trains on.
+        """
+        ranks, client = self._ranks, self._banks[0].client
+        pairs = on_any_rank(((saved, own) for own, saved in self.sources.items()), ranks)
+        unfrozen, notes = trainable(self._banks, ranks), Notes.read(self._rows, self._url, self._banks, ranks)
+        ours = on_any_rank(ranks.on_all(lambda: [it.name for it in tables if _is_ours(it)]), ranks)
+
+        def choose() -> Iterator[tuple[str, str]]:
+            served = {it["name"] for it in client.status()["tables"] if not it["loading"]}
+            names = [own for _, own in pairs if own in served and own not in ours]
+            moments = dict(zip(names, client.moments(names) if names else (), strict=True))
+            for saved, own in pairs:
+                now, then = moments.get(own), checkpoint.moments[saved]
+                is_source = notes.elsewhere is None and own == saved
+                if now is None:
+                    is_anothers = False
+                elif own in unfrozen:
+                    is_anothers = is_source and now != then and now.follows(then) and not is_replacing()
+                elif now == then and client.table_stats(own)[0] >= checkpoint.tables[saved]:
+                    continue
+                else:
+                    # As an earlier attempt has left it, with the optimizer's state of another save.
+                    is_copy = not is_source and (it := now._restored_from) and it[1] == now.updates
+                    is_anothers = not (is_copy or is_untrained(client, own, str(now)))
+                if is_anothers:
+                    raise RowsMismatch(
+                        f"another program has trained the table {own!r}, and warm_start would discard its "
+                        "steps for good. Name it in `skip` to use it as it is, or give the model a table of "
+                        "its own, as by a namespace or a prefix. If the table is yours, call this before "
+                        "you freeze it, inside `with embank.torch.replace_current_rows():`."
+                    )
+                yield saved, own
+
+        return ranks.on_first(lambda: list(choose()))
 
     def _read(self, save: str | os.PathLike[str] | Save) -> bytes:
         folder, number = SaveFolder(self._url), None
@@ -250,6 +292,12 @@ class WarmStart:
         for key, names in saved.items():
             unused = (it for it in names if it not in taken and not self._skips(key, it))
             self._misfits += [f"the model lacks the table {it!r}" for it in unused]
+
+
+def _is_ours(table: Table) -> bool:
+    with suppress(*REPLACED):
+        return has_only_own_steps(table)
+    return False
 
 
 def _is_named(names: Sequence[str], patterns: Sequence[str]) -> bool:

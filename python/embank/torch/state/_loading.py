@@ -266,7 +266,7 @@ def _is_judged_together(bank: Bank) -> bool:
     return is_shared and has_stepped and not members_of(job)
 
 
-def _has_only_own_steps(table: Table) -> bool:
+def has_only_own_steps(table: Table) -> bool:
     """Whether this program has trained or loaded the table, and no other has taken it over since."""
     record = record_of(table)
     if (record.is_own or has_been_updated(table)) and not _generations._is_shut_out(table):
@@ -284,7 +284,7 @@ def _refuse_if_anothers(bank: Bank) -> None:
             f"with `members` all replica groups train the table {table.name!r}, and loading other rows would "
             f"discard their steps. {_DENSE_ALONE} To take the rows back too, stop the job and load once."
         )
-    if _has_only_own_steps(table):
+    if has_only_own_steps(table):
         return
     if not (bank.weight().requires_grad or bank.saved.was_trainable):
         raise AnothersRows(
@@ -307,7 +307,7 @@ def _refuse_together(values: Mapping[Bank, Tensor | None], ranks: Ranks | None) 
 
     def find_own() -> None:
         own.update(
-            it.names[0] for it in values if _is_judged_together(it) and _has_only_own_steps(it.tables[0])
+            it.names[0] for it in values if _is_judged_together(it) and has_only_own_steps(it.tables[0])
         )
 
     def refuse() -> None:

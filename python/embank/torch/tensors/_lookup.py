@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch._subclasses import FakeTensor
 
-from embank import _packed
+from embank import Client, _packed
 from embank._batch import Values
 from embank._packed import Packed
 from embank.torch._tracing import cannot_export, profiled, refuse_capture
@@ -78,6 +78,14 @@ def fetch(bank: Any, packs: Sequence[Packed], for_training: bool) -> list[Values
             rows: list[Values] = trainer.members.look_up(partial(_fetch, packs), for_training)
             return rows
         return _fetch(packs, for_training)
+
+
+def seconds_to_keep(client: Client) -> float:
+    """How long rows may be served after their shards have vouched for them.
+
+    As in the cache, that allows for a clock that runs slow.
+    """
+    return client.cache.max_read_delay * 15 / 16
 
 
 def _fetch(packs: Sequence[Packed], for_training: bool) -> list[Values]:

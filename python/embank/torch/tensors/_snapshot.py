@@ -11,7 +11,7 @@ from embank import Table
 from embank._batch import Values, Versions
 from embank._packed import Packed
 from embank.torch.ranks._job import flush_before_read
-from embank.torch.tensors._lookup import Ids
+from embank.torch.tensors._lookup import Ids, seconds_to_keep
 
 # A request costs about as much as so many more rows in it would.
 _ROWS_A_REQUEST = 1000
@@ -20,8 +20,9 @@ _ROWS_A_REQUEST = 1000
 class Snapshot:
     """The rows from 0 to ``size``, for as long as a cache could serve them.
 
-    That is until this client writes or steps, and for ``max_read_delay`` at most, after which a stranger's
-    writes count. Nothing is kept in a job of several hosts, whose rows change between its steps too.
+    That is until this client writes or steps, and for ``max_read_delay`` at most from when they were asked
+    for, after which a stranger's writes count. Nothing is kept in a job of several hosts, whose rows change
+    between its steps too.
     """
 
     def __init__(self, table: Table, size: int) -> None:
@@ -36,9 +37,10 @@ class Snapshot:
     def take(self) -> Values:
         """The rows that are kept, or else new ones. They must not be changed."""
         if (rows := (period := self._current()).rows) is None:
+            expiry = self._expiry()
             rows = self.read()[0]
             if self._may_keep():
-                self._period = _Period(period.state, self._expiry(), rows)
+                self._period = _Period(period.state, expiry, rows)
         return rows
 
     def serve(self, packed: Packed) -> Values | None:
@@ -68,7 +70,7 @@ class Snapshot:
         return (job is None or job.hosts == 1) and self._table.client.cache.max_read_delay > 0
 
     def _expiry(self) -> float:
-        return time.monotonic() + self._table.client.cache.max_read_delay
+        return time.monotonic() + seconds_to_keep(self._table.client)
 
     def _state(self) -> object:
         table, job = self._table, self._table.job
