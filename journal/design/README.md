@@ -72,6 +72,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [dialling-servers](dialling-servers.md): a server is ready only once it has been dialled.
 - [real-weights](real-weights.md): a table's parameter is its weight, and its `.grad` is its gradient.
 - [rows-that-python-keeps](rows-that-python-keeps.md): rows that are fetched ahead obey the read delay, and their age changes no bit.
+- [uses-of-a-table](uses-of-a-table.md): saves and versions describe how each table is used, and every loader compares that.
 - [layers-of-embank-torch](layers-of-embank-torch.md): the order of the layer's packages, stable names for pickles, one file of patches, the four checks of the call stack that remain, and what a smaller layer would cost.
 - [state-dicts-and-moments](state-dicts-and-moments.md): a state dict holds the weight, and a copy names a moment.
 - [what-a-resume-may-change](what-a-resume-may-change.md): what a resume may change, and what it must tell.

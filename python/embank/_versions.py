@@ -72,9 +72,10 @@ def checked_options(dtype: str, keep: int, full: bool) -> tuple[str, int, bool]:
     return dtype, keep, bool(full)
 
 
-def to_safetensors(dense: Mapping[str, ArrayLike]) -> bytes:
-    """The contents of a safetensors file with a copy of these arrays."""
-    arrays, header, end = [], {}, 0
+def to_safetensors(dense: Mapping[str, ArrayLike], uses: str | None = None) -> bytes:
+    """The contents of a safetensors file with a copy of these arrays, and a note of its model's `uses`."""
+    header: dict[str, Any] = {} if uses is None else {"__metadata__": {"uses": uses}}
+    arrays, end = [], 0
     for name, value in dense.items():
         array = np.asarray(value)
         array = array.astype(array.dtype.newbyteorder("<"), copy=False)

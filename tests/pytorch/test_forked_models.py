@@ -106,7 +106,7 @@ def test_a_fork_does_not_take_the_saved_models_padding(client, tmp_path):
     embank.torch.Optimizer(converted(client, padded, prefix="prod."))
     embank.torch.save(tmp_path, {"model": padded})
     embank.torch.Optimizer(fork := converted(client))
-    embank.torch.warm_start(tmp_path, fork)
+    embank.torch.warm_start(tmp_path, fork, resized=["users"])
     with embank.connect(client.address) as exporter:
         assert [exporter.table(it)._open().special_ids()[0] for it in ("prod.users", "users")] == [0, None]
 

@@ -248,18 +248,30 @@ def test_a_repeated_call_gets_the_inputs_as_they_were(add_version, tmp_path):
         def forward(self, ids):
             return super().forward(ids.add_(1))
 
-    add_version()
-    loaded = load_version(tmp_path / "served", model := Shifting(), follow=3600)
-
     def take_back():
         model.meanwhile = lambda: None
         run_embank("pin", tmp_path / "served", min((tmp_path / "served").glob("version-*")).stem[8:])
-        loaded._source.other_than(
-            loaded.number
-        )  # As the thread that follows does, before it waits for calls.
+        wait_until(lambda: loaded._source.other_than(loaded.number), "the reader has gone back")
 
-    model.meanwhile = take_back
-    assert model(torch.tensor([6])) == (1, 0)
+    add_version()
+    with Serving(tmp_path, tmp_path / "served") as reader:
+        loaded = load_version(f"grpc://{reader.address}", model := Shifting(), follow=3600)
+        model.meanwhile = take_back
+        assert model(torch.tensor([6])) == (1, 0)
+
+
+def test_a_pinned_version_that_does_not_fit_leaves_the_scorer_its_own(add_version, tmp_path):
+    served, unfit, own = tmp_path / "served", add_version(feature=[1.0]), add_version()
+    loaded = load_version(served, model := Sum())
+    run_embank("pin", served, unfit)
+    for _ in range(2):
+        with pytest.raises(RowsMismatch, match="'feature' is missing"):
+            loaded.refresh()
+        assert loaded.is_stale and model(SEVEN) == (3, 0)
+    run_embank("pin", served, own)
+    assert not loaded.refresh() and not loaded.is_stale and model(SEVEN) == (3, 0)
+    run_embank("pin", served, add_version())
+    assert loaded.refresh() and model(SEVEN) == (4, 0)
 
 
 def test_lookups_whose_ids_are_among_the_inputs_share_a_round_trip(client, tmp_path):
@@ -335,9 +347,8 @@ def test_mistakes_are_named(add_version, client, tmp_path):
         assert model.rows(SEVEN) == 1 and model(SEVEN) == (1, 0)
         with pytest.raises(RuntimeError, match="for ever"):
             loaded.refresh()
-    for use in lambda it: torch.ones(1) @ it, lambda it: it.T, lambda it: it[0]:
-        with pytest.raises(WeightError, match="has no weight"):
-            use(model.rows.weight)
+    with pytest.raises(RuntimeError, match="could mix two"):
+        model.rows.weight.sum()
 
     class Twice(Sum):
         def forward(self, ids):

@@ -36,8 +36,9 @@ pub struct PublishOptions {
     pub step: Option<u64>,
     /// The dense weights, as the contents of a safetensors file.
     pub dense: Option<Bytes>,
-    /// See [`ServedTable::padding`], by the table's name.
-    pub paddings: BTreeMap<String, u64>,
+    /// The model's own [`ServedTable::padding`] and [`ServedTable::num_embeddings`], by the table's name. A table that no
+    /// model speaks for has those of its trainers.
+    pub special_ids: BTreeMap<String, (Option<u64>, Option<u64>)>,
 }
 
 impl Transfers {
@@ -45,6 +46,7 @@ impl Transfers {
     pub fn publish(&self, location: &Location, needed: &Needed, options: PublishOptions) -> Result<Version> {
         let (is_direct, catalog) = (self.is_direct(location)?, self.catalog_for(Some(needed))?);
         let tables = BTreeMap::from_iter(catalog.tables.iter().map(|table| (&table.name, table)));
+        let told = |table: &embank_wire::TableInfo| options.special_ids.get(&table.name);
         let served = tables.values().map(|table| ServedTable {
             name: table.name.clone(),
             id: table.id_in_cursors(),
@@ -52,10 +54,10 @@ impl Transfers {
             init: table.spec.init,
             salt: table.shard_salt(),
             rows: 0,
-            padding: options.paddings.get(&table.name).copied().or(self.padding_of(table).map(|it| it.id)),
-            padding_yields_to_row: !options.paddings.contains_key(&table.name)
+            padding: told(table).map_or(self.padding_of(table).map(|it| it.id), |it| it.0),
+            padding_yields_to_row: told(table).is_none()
                 && self.padding_of(table).is_some_and(|it| it.yields_to_row),
-            num_embeddings: self.num_embeddings_of(table),
+            num_embeddings: told(table).map_or(self.num_embeddings_of(table), |it| it.1),
         });
         // In this order, a version that another job adds meanwhile is met as a conflict.
         let last = Version::last_number(location)?;

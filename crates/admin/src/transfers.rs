@@ -94,7 +94,9 @@ impl Transfers {
     }
 
     pub(crate) fn num_embeddings_of(&self, table: &embank_wire::TableInfo) -> Option<u64> {
-        self.num_embeddings.get(&table.name).copied().or(table.num_embeddings)
+        // A model's save has that model's bound, even if that is none.
+        let is_models = self.saves_model && self.paddings.contains_key(&table.name);
+        self.num_embeddings.get(&table.name).copied().or(table.num_embeddings.filter(|_| !is_models))
     }
 
     pub(crate) fn padding_of(&self, table: &embank_wire::TableInfo) -> Option<Padding> {

@@ -203,14 +203,18 @@ impl Transfers {
         needed: Vec<(String, u32, u64)>,
         dense: Option<PyBackedBytes>,
         options: (String, u64, bool, Option<u64>),
-        paddings: std::collections::BTreeMap<String, u64>,
+        special_ids: std::collections::BTreeMap<String, (Option<u64>, Option<u64>)>,
     ) -> PyResult<u64> {
         let (transfers, (dtype, keep, full, step)) = (self.0.get()?, options);
         let needed = typed_needed(needed);
         with_warnings(py, || {
             let (dtype, dense) = (dtype.parse().map_err(Error::Invalid)?, dense.map(|it| it.to_vec().into()));
             Ok(transfers
-                .publish(&open(url)?, &needed, PublishOptions { dtype, keep, full, step, dense, paddings })?
+                .publish(
+                    &open(url)?,
+                    &needed,
+                    PublishOptions { dtype, keep, full, step, dense, special_ids },
+                )?
                 .number)
         })
     }

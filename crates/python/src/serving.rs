@@ -117,6 +117,10 @@ impl Reader {
         })
     }
 
+    fn uses(&self, py: Python<'_>, version: u64) -> PyResult<Option<String>> {
+        Ok(detached(py, || between_forks(Work::Lookup, || self.held(Some(version))))?.uses.clone())
+    }
+
     fn dense<'py>(&self, py: Python<'py>, version: Option<u64>) -> PyResult<Vec<Dense<'py>>> {
         let held = detached(py, || between_forks(Work::Lookup, || self.held(version)))?;
         let copies = held.dense.iter().map(|(name, it)| {
@@ -202,6 +206,7 @@ impl Reader {
             Source::Export(export) => export.refresh(interrupted),
             Source::Versions(versions) => {
                 let location = Location::open(&self.url)?.interrupted_by(interrupted);
+                versions.note_in_use(in_use);
                 let is_new = versions.skip_to_latest(&location, VERSIONS + usize::from(in_use.is_some()))?;
                 let newest =
                     between_forks(Work::Lookup, || versions.held().pop().map(|it| it.version.number));

@@ -17,6 +17,7 @@ from embank import Client, Job, Retention, Save, Staleness, Table, TableInfo
 from embank._config import Init, Storage
 from embank._tuning import can_become, tunable
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
+from embank.torch.modules._uses import Use
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._cut import between_jobs
 from embank.torch.saves._save_writer import sparing_the_last_save
@@ -375,6 +376,9 @@ class Rows(nn.Module):
         if unknown := set(names or ()).difference(it.config.name for it in found.values()):
             raise ValueError(f"`tables` has {sorted(unknown)}, which are not among the tables on the cluster")
         return {key: it for key, it in found.items() if names is None or it.config.name in names}
+
+    def _uses(self) -> list[Use]:
+        return [use | {"key": path} for path, it in self._remotes.items() for use in it.tables._uses()]
 
     def _states(self) -> dict[Moved, TableState]:
         return {it: state for remote in self._remotes.values() for it, state in remote.rates.states.items()}

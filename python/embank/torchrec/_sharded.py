@@ -21,6 +21,7 @@ from torchrec.optim import CombinedOptimizer
 from torchrec.optim.fused import FusedOptimizerModule
 from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
+from embank.torch.modules._uses import Use
 from embank.torch.tensors._visit import current_visit
 from embank.torchrec._entries import StandIn
 from embank.torchrec._inputs import Stamp, Upcoming
@@ -50,6 +51,7 @@ class Remote:
         configs, ours = contents(collection)[0], {it.config.name for it in moved}
         outputs = list(zip(configs, get_embedding_names_by_table(configs), strict=True))
         self._widths = {name: config.embedding_dim for config, names in outputs for name in names}
+        self.tables.outputs = list(self._widths)
         self.pooled = dict((config.name, (config, names)) for config, names in outputs if self._is_pooled)
         self.kept = [it for it in configs if it.name not in ours]
         # An output is called `feature@table` only while several tables have that feature.
@@ -240,6 +242,9 @@ class _WithRemote(ShardedModule):  # type: ignore[misc]
     @property
     def fused_optimizer(self) -> Any:
         return CombinedOptimizer([*super().fused_optimizer.optimizers, self._remote.rates])
+
+    def _uses(self) -> list[Use]:
+        return self._remote.tables._uses()
 
     def _merged(self, ctx: Any, theirs: Any) -> Any:
         kind = _MergedBags if self._remote._is_pooled else _Merged

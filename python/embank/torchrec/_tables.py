@@ -16,6 +16,7 @@ import embank.torch
 from embank import Table
 from embank.torch._device import to_device
 from embank.torch.modules._features import Bags, Features
+from embank.torch.modules._uses import Use
 from embank.torch.tensors._kernels import regular_form
 from embank.torchrec._inputs import on_host
 
@@ -56,6 +57,8 @@ class Tables(embank.torch.EmbeddingBagCollection):
     """Each rank looks up its own batch, so no id goes to another rank."""
 
     _names_its_tables = True
+    outputs: list[str]
+    """Those of the whole collection, in their order."""
 
     def __init__(self, moved: Sequence[Moved], is_weighted: bool, device: torch.device | None) -> None:
         by_output = {name: it for it in moved for name in it.outputs}
@@ -66,9 +69,23 @@ class Tables(embank.torch.EmbeddingBagCollection):
             is_weighted=is_weighted,
             device=device,
         )
-        by_name = {it.table.name: it for it in moved}
+        self.is_pooled, by_name = None not in pooling.values(), {it.table.name: it for it in moved}
         self._by_bank = [[by_name[name] for name in bank.names] for bank in self._banks]
         self._features = _Features(self._by_bank, is_weighted)
+
+    def _uses(self) -> list[Use]:
+        """With the outputs of the collection's other tables."""
+        moved = {name: it for its in self._by_bank for it in its for name in it.outputs}
+        uses = [Use(table=None, feature=it, is_weighted=None) for it in self.outputs]
+        for column, use in enumerate(uses):
+            if self.is_pooled:
+                use["column"] = column
+            if it := moved.get(use["feature"]):
+                use["table"], use["dim"], use["is_bounded"] = it.table.name, it.table.dim, not it.takes_any_id
+                use["num_embeddings"] = None if it.takes_any_id else int(it.config.num_embeddings)
+                use["mode"] = self.modes[use["feature"]] if self.is_pooled else None
+                use["padding_idx"] = None
+        return uses
 
     def parse(self, features: Any) -> Parsed:
         return Parsed(*self._features.parse(features), features.inverse_indices_or_none())

@@ -241,13 +241,15 @@ impl Call<'_> {
             ("is_stale", Some(self.reader.is_stale().into())),
         ];
         let parameter = |(name, value): (&str, Option<u64>)| {
-            Some((name.into(), Parameter { int64: Some(value? as i64) }))
+            Some((name.into(), Parameter { int64: Some(value? as i64), string: None }))
         };
+        let uses = inputs.is_none().then(|| held.uses.clone()).flatten();
+        let uses = uses.map(|it| ("uses".into(), Parameter { int64: None, string: Some(it) }));
         Ok(InferResponse {
             model: request.model.clone(),
             version: held.version.number.to_string(),
             id: request.id.clone(),
-            parameters: BTreeMap::from_iter(facts.into_iter().filter_map(parameter)),
+            parameters: BTreeMap::from_iter(facts.into_iter().filter_map(parameter).chain(uses)),
             outputs,
             raw_outputs,
         })

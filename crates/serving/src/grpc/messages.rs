@@ -129,4 +129,6 @@ pub struct WantedOutput {
 pub struct Parameter {
     #[prost(int64, optional, tag = "2")]
     pub int64: Option<i64>,
+    #[prost(string, optional, tag = "3")]
+    pub string: Option<String>,
 }

@@ -21,6 +21,8 @@ pub struct HeldVersion {
     pub version: Version,
     /// The dense weights, by name.
     pub dense: BTreeMap<String, DenseTensor>,
+    /// How its model uses the tables, as the dense file notes it for `load_version`.
+    pub uses: Option<String>,
     /// Their own lookups give the rows as they are by now, perhaps halfway to a later version.
     pub tables: Arc<[Table]>,
     /// The layer that keeps what the next version replaces.
@@ -83,8 +85,11 @@ impl HeldVersion {
     }
 }
 
-pub(super) fn read_dense(location: &Location, version: &Version) -> Result<BTreeMap<String, DenseTensor>> {
-    let Some(file) = &version.dense else { return Ok(BTreeMap::new()) };
+pub(super) fn read_dense(
+    location: &Location,
+    version: &Version,
+) -> Result<(BTreeMap<String, DenseTensor>, Option<String>)> {
+    let Some(file) = &version.dense else { return Ok(Default::default()) };
     let bytes = location.read(&file.name, 0..location.size(&file.name)?.min(file.bytes))?;
     if frame::checksum(&bytes) != file.checksum {
         return Err(location.damaged(&file.name, "it is truncated or corrupt, and fails its checksum"));
@@ -95,5 +100,5 @@ pub(super) fn read_dense(location: &Location, version: &Version) -> Result<BTree
         let data = bytes.slice(range.start as usize..range.end as usize);
         (name.clone(), DenseTensor { dtype: tensor.dtype.clone(), shape: tensor.shape.clone(), data })
     });
-    Ok(named.collect())
+    Ok((named.collect(), tensors.metadata["uses"].as_str().map(Into::into)))
 }

@@ -70,6 +70,8 @@ struct NewestRows {
     /// The number and the time of the manifest that was last applied whole.
     manifest: Option<(u64, SystemTime)>,
     layers: u64,
+    /// See [`Versions::note_in_use`].
+    in_use: Option<u64>,
 }
 
 impl Versions {
@@ -100,6 +102,11 @@ impl Versions {
     /// The number of the version that it holds to, or is trying to load for that reason.
     pub fn pin(&self) -> Option<u64> {
         *self.pin.read()
+    }
+
+    /// Has it keep this version even if an earlier one takes its place, which its owner may yet refuse.
+    pub fn note_in_use(&self, number: Option<u64>) {
+        self.with_rows(|rows| rows.in_use = number);
     }
 
     /// The versions that it answers for, oldest first.
@@ -235,7 +242,8 @@ impl Versions {
         }
         let names = Vec::from_iter(version.tables.iter().map(|table| &*table.name));
         let chosen = self.selection.choose(&names, location)?;
-        let (dense, tables) = (held::read_dense(location, &version)?, self.tables_for(&version, &chosen));
+        let ((dense, uses), tables) =
+            (held::read_dense(location, &version)?, self.tables_for(&version, &chosen));
         let step = guarded(self.guard, || Step::new(self, location, &version, &chosen, &tables));
         self.with_rows(|rows| rows.loading = Some((version.number, version.id)));
         let shards = self.selection.part.shards(version.shards.len());
@@ -247,9 +255,12 @@ impl Versions {
             Layer(rows.layers)
         });
         let number = version.number;
-        let newest = Arc::new(HeldVersion { version, dense, tables, layer, is_released: false.into() });
+        let newest = Arc::new(HeldVersion { version, dense, uses, tables, layer, is_released: false.into() });
         guarded(self.guard, || self.held.write().push_back(newest.clone()));
-        self.release(|it| it.layer < layer && it.version.number >= number);
+        let in_use = self.with_rows(|rows| rows.in_use).filter(|&it| it != number);
+        self.release(|it| {
+            it.layer < layer && it.version.number >= number && Some(it.version.number) != in_use
+        });
         self.with_rows(|rows| rows.loading = None);
         Ok(())
     }

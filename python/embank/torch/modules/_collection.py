@@ -14,6 +14,7 @@ from embank import Table
 from embank.torch._device import to_device
 from embank.torch.modules._features import Bags, Features
 from embank.torch.modules._table_module import TableModule, check_table, identity
+from embank.torch.modules._uses import Use
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._kernels import Form, regular_form
 from embank.torch.tensors._lookup import Asked
@@ -149,6 +150,14 @@ class EmbeddingBagCollection(TableModule):
 
     def extra_repr(self) -> str:
         return "\n".join(f"{it.name!r}, {it.dim}: {self._features_of[it.name]}" for it in self.tables)
+
+    def _uses(self) -> list[Use]:
+        tables = {feature: it for it in self.tables for feature in self._features_of[it.name]}
+        return [
+            Use(table=tables[it].name, feature=it, column=at, dim=tables[it].dim)
+            | {"num_embeddings": None, "mode": self.modes[it], "is_weighted": bool(self.is_weighted)}
+            for at, it in enumerate(self._keys)
+        ]
 
     def _ask(self, input: Any) -> Asked:
         return [(it.ids, it.ends) for it in self._features.parse(input)[1]]

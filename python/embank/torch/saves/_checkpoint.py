@@ -17,6 +17,7 @@ from torch.utils._pytree import tree_leaves
 from embank import Client, Moment, Save, Table, _native
 from embank.torch._errors import without_held_gradients
 from embank.torch.modules._table_module import TableModule
+from embank.torch.modules._uses import uses_on_ranks
 from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position, unskipped
 from embank.torch.prefetching._read_ahead import state_dict_of
 from embank.torch.ranks import _sharded
@@ -29,7 +30,6 @@ from embank.torch.ranks._job import (
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank, _save_lock
 from embank.torch.saves._cut import SnapshotPoint, tables_of
-from embank.torch.saves._renamed import features_of
 from embank.torch.saves._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
 from embank.torch.saves._saver import step_named
 from embank.torch.saves._saving import Saving
@@ -183,7 +183,7 @@ def save(
             stack.callback(cut.transfers.end_cut)
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
-        saved["features"] = features_of(banks)
+        saved["uses"] = uses_on_ranks(state, banks, ranks)
         saved["unskipped"], saved["ranks"] = unskipped(state), ranks.size
         saved["families"] = families_of(tables_of(banks))
         saved["stride"] = longest_stride(tables_of(banks))

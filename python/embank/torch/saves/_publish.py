@@ -11,13 +11,14 @@ from torch import nn
 
 from embank import Conflict, Unavailable, _native
 from embank._versions import Dtype, checked_options
+from embank.torch.modules._uses import uses_on_ranks
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._members import members_of
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._checkpoint import find_banks
 from embank.torch.saves._cut import SnapshotPoint, tables_of
 from embank.torch.saves._saving import Saving
-from embank.torch.saves._served import dense_weights, paddings_of
+from embank.torch.saves._served import dense_weights, special_ids
 from embank.torch.state._ownership import on_any_rank, steps_taken, trained_here
 
 _IN_BACKGROUND: dict[str, Saving[int]] = {}
@@ -115,7 +116,7 @@ def publish(  # type: ignore[misc]
         # that never saves.
         step = max(max(cut.moments[name].steps, steps[name]) for name in own or steps)
         try:
-            number = cut.transfers.publish(place, cut.needed, dense, (*options, step), paddings)
+            number = cut.transfers.publish(place, cut.needed, dense, (*options, step), special)
         except Conflict:  # A shard that has lost the cut cannot make it again if others write its tables.
             if not cuts_left or (moments := cut.ask_shards(holds=True)) == cut.moments:
                 raise
@@ -144,9 +145,10 @@ def publish(  # type: ignore[misc]
             return earlier
         unfrozen = (name for it in banks if it.weight().requires_grad for name in it.names)
         own = on_any_rank(trained_here(banks), ranks) or on_any_rank(unfrozen, ranks)
-        steps, paddings = steps_taken(banks, ranks), paddings_of(model, banks, ranks)
+        steps, uses = steps_taken(banks, ranks), uses_on_ranks({"": model}, banks, ranks)
+        special = special_ids(model, banks, uses, ranks)
         _sharded.align(states, ranks)
-        dense = dense_weights(model, states["model"], ranks)
+        dense = dense_weights(model, states["model"], uses, ranks)
         ranks.on_first(hold_rows)
         if wait:
             return ranks.on_first(lambda: write(_CUTS - 1))

@@ -1,13 +1,18 @@
-"""Tables that have the same key in the model as in a save, but other names, as under a new ``prefix``."""
+"""Tables that have another name or another use in the model than in a save."""
 
 from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Mapping
+from typing import Any
 
-from embank.torch._errors import RowsMismatch
+from torch.utils._pytree import tree_leaves
+
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch.modules._uses import IF_MEANT, Use, differences, uses_on_ranks
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.state._ownership import on_any_rank
-from embank.torch.tensors._bank import Bank
+from embank.torch.tensors._bank import UNBOUNDED, Bank
+from embank.torch.tensors._moment_tensor import MomentTensor
 from embank.torch.tensors._moments import is_trained_on
 
 IF_RENAMED = (
@@ -15,6 +20,44 @@ IF_RENAMED = (
     'client.restore(save, tables={"saved name": "new name"}) with one of embank.saves(folder), '
     "and then pass strict=False."
 )
+
+
+def saved_uses(saved: Mapping[str, Any], heights: Mapping[str, int] | None = None) -> list[Use]:
+    """A save of 0.5 or earlier has only its weights' shapes, and its checkpoint TorchRec's ``heights``."""
+    if "uses" in saved:
+        return list(saved["uses"])
+    uses = list[Use]()
+    for weight in (it for it in tree_leaves(saved["stateful"]) if isinstance(it, MomentTensor)):
+        for name in weight.source.names:
+            use = Use(table=name, dim=weight.shape[-1])
+            if (
+                height := (heights or {}).get(name, weight.shape[0])
+            ) != UNBOUNDED:  # That may stand for none.
+                use["num_embeddings"] = height
+            uses += [use | {"feature": it} for it in saved.get("features", {}).get(name, ())] or [use]
+    return uses
+
+
+def features_in(uses: Iterable[Use]) -> dict[str, list[str]]:
+    features: dict[str, list[str]] = {}
+    for it in uses:
+        if it["table"] and "feature" in it:
+            features.setdefault(it["table"], []).append(it["feature"])
+    return features
+
+
+def refuse_other_uses(
+    saved: Mapping[str, Any],
+    targets: Mapping[str, Any],
+    banks: Iterable[Bank],
+    resized: Collection[str],
+    strict: bool,
+    ranks: Ranks,
+) -> None:
+    """Raises if a model would use the rows of a table in another way than they were trained in."""
+    found = differences(uses_on_ranks(targets, banks, ranks), saved_uses(saved), resized, strict=strict)
+    if found and not is_accepting():
+        raise RowsMismatch(f"the save does not fit the model: {'; '.join(found[:8])}. {IF_MEANT}")
 
 
 def features_of(banks: Iterable[Bank]) -> dict[str, list[str]]:
@@ -32,7 +75,7 @@ def features_of(banks: Iterable[Bank]) -> dict[str, list[str]]:
 def refuse_renamed(
     loaded: Mapping[Bank, Mapping[str, str]],
     in_save: Collection[str],
-    saved_features: Mapping[str, list[str]],
+    uses: Iterable[Use],
     new_tables: Collection[str],
     ranks: Ranks,
 ) -> None:
@@ -40,10 +83,8 @@ def refuse_renamed(
 
     ``loaded`` has the names and moments that the save holds under each weight's key. Every rank calls this.
     """
-    names, features = (
-        set(on_any_rank((it for bank in loaded for it in bank.names), ranks)),
-        features_of(loaded),
-    )
+    names = set(on_any_rank((it for bank in loaded for it in bank.names), ranks))
+    features, saved_features = features_of(loaded), features_in(uses)
 
     def serve_the_same(name: str, saved: str) -> bool:
         is_known = name in features and saved in saved_features

@@ -33,7 +33,7 @@ from embank.torch.saves._announcement import announce_at_first_step
 from embank.torch.saves._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch.saves._cut import between_jobs, tables_of
 from embank.torch.saves._gaps import UNCOUNTED_STEPS, take_over_gaps
-from embank.torch.saves._renamed import IF_RENAMED, refuse_renamed
+from embank.torch.saves._renamed import IF_RENAMED, refuse_other_uses, refuse_renamed, saved_uses
 from embank.torch.saves._save_folder import SaveFolder, load_dense
 from embank.torch.saves._save_writer import await_background_save
 from embank.torch.saves._saved import SAY_WHO_SKIPS, Saved
@@ -60,6 +60,7 @@ def resume(
     trains: Collection[str] | None = None,
     strict: bool = True,
     new_tables: Collection[str] = (),
+    resized: Collection[str] = (),
     skips: Collection[str] | None = None,
     group: dist.ProcessGroup | None = None,
 ) -> Saved | None:
@@ -103,6 +104,9 @@ def resume(
             names, those that the save lacks stay as they are, and modules load with ``strict=False``.
         new_tables: With ``strict=False``, the names of the tables that take a saved table's place in the
             model on purpose, and so go without the rows that the dense weights were trained on.
+        resized: The names of the tables, with ``*`` for any text, whose use has changed on purpose: their
+            ``num_embeddings``, padding, pooling, weighting, or features and their order. Their ids must mean
+            the same. That is so if a vocabulary has grown, and not if ids are hashed modulo its size.
         skips: The keys in ``state`` of the results of :func:`prefetch` that pass over ``steps_ahead``, or
             ``[]`` if your program does. It is needed if ``state`` has several, or has one and you read
             ``steps_ahead`` or the number of ranks has changed. Fewer ranks skip more, in proportion, which
@@ -115,8 +119,8 @@ def resume(
     Raises:
         RowsMismatch: The save lacks one of the model's tables, or without a roll-back the cluster holds
             other rows than those that were saved or trained on from there. Or it was saved with another
-            optimizer or initialiser than the script names. Or ``trains`` or ``new_tables`` is needed. The
-            cluster is as it was.
+            optimizer or initialiser than the script names. Or ``trains``, ``new_tables`` or ``resized`` is
+            needed. The cluster is as it was.
         Conflict: Two programs have trained on from the folder's saves, and the latest may be of a job that
             was given up for dead. Or the last save with rows has been replaced by one without. Pass the
             save that you want.
@@ -161,7 +165,7 @@ def resume(
                 f"the next ones of these {ranks.size}. {SAY_WHO_SKIPS}"
             )
         plain = _take_own_part(saved, targets, ranks)
-        resuming = _Resuming(url, saved, targets, trains, strict, new_tables, ranks)
+        resuming = _Resuming(url, saved, targets, trains, strict, new_tables, resized, ranks)
         if tables == "roll back":
             resuming.roll_back(source)
         else:
@@ -267,6 +271,7 @@ class _Resuming:
         trains: Collection[str] | None,
         strict: bool,
         new_tables: Collection[str],
+        resized: Collection[str],
         ranks: Ranks,
     ) -> None:
         self._url, self._saved, self._targets = url, saved, targets
@@ -274,6 +279,8 @@ class _Resuming:
         self._new_tables = [new_tables] if isinstance(new_tables, str) else list(new_tables)
         banks, present = find_banks(targets, ranks)
         self._visit = Visit(is_resuming=True, is_strict=strict, banks=dict.fromkeys(banks))
+        self._resized = resized
+        self._check_uses()
         self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
         self._notes = Notes.read(self._reference, url, self._banks(), ranks)
         if "id" in saved:  # An earlier release's optimizers name their save by that.
@@ -395,12 +402,18 @@ class _Resuming:
     def _banks(self) -> list[Bank]:
         return without_guests(self._visit.banks, self._targets)
 
+    def _check_uses(self) -> None:
+        strict = self._visit.is_strict
+        refuse_other_uses(self._saved, self._targets, self._banks(), self._resized, strict, self._ranks)
+
     def _load_all(self) -> None:
         self._ranks.on_all(lambda: self._load(self._targets))
+        self._check_uses()  # An object may make its model only in its load.
         if not self._visit.is_strict:
             loaded = {it: self._visit.loaded.get(it) or {} for it in self._banks()}
-            features = self._saved.get("features", {})
-            refuse_renamed(loaded, self._notes.moments, features, self._new_tables, self._ranks)
+            refuse_renamed(
+                loaded, self._notes.moments, saved_uses(self._saved), self._new_tables, self._ranks
+            )
 
     def _load(self, keys: Iterable[str]) -> None:
         with visiting(self._visit) as visit:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import zlib
 from collections import Counter
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from embank._versions import to_safetensors
+from embank.torch.modules._uses import Use
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.state._ownership import on_any_rank
@@ -22,8 +24,10 @@ from embank.torch.tensors._hollow import Hollow
 _Arrays = dict[str, NDArray[Any]]
 
 
-def paddings_of(model: nn.Module, banks: Sequence[Bank], ranks: Ranks) -> dict[str, int]:
-    """For each table that has one, the id for which all of its modules give zeros."""
+def special_ids(
+    model: nn.Module, banks: Sequence[Bank], uses: list[Use], ranks: Ranks
+) -> dict[str, tuple[int | None, int | None]]:
+    """For each table, the id for which all of its modules give zeros, and the first that gets row 0."""
     inside, own = set(model.modules()), set[tuple[str, int]]()
 
     def look() -> None:
@@ -36,10 +40,11 @@ def paddings_of(model: nn.Module, banks: Sequence[Bank], ranks: Ranks) -> dict[s
     ranks.on_all(look)
     found = on_any_rank(own, ranks)
     kinds = Counter(name for name, _ in found)
-    return {name: padding for name, padding in found if kinds[name] == 1 and padding >= 0}
+    bounds = {it["table"]: it["num_embeddings"] for it in uses if it.get("is_bounded")}
+    return {name: (it if kinds[name] == 1 and it >= 0 else None, bounds.get(name)) for name, it in found}
 
 
-def dense_weights(model: nn.Module, state: dict[str, Any], ranks: Ranks) -> bytes:
+def dense_weights(model: nn.Module, state: dict[str, Any], uses: list[Use], ranks: Ranks) -> bytes:
     """The tensors of all ranks' ``state`` as safetensors. Only the first rank gets them."""
     whole, own, contents = _sharded.gather(state, keep=ranks.is_first), _Arrays(), [b""]
 
@@ -52,7 +57,7 @@ def dense_weights(model: nn.Module, state: dict[str, Any], ranks: Ranks) -> byte
     if ranks.size > 1:
         places = {it.data_ptr() for it in model.buffers() if type(it) is Tensor}
         _add_other_ranks(own, {name for name in own if whole[name].data_ptr() in places}, ranks)
-    ranks.on_first(lambda: contents.append(to_safetensors(own)))
+    ranks.on_first(lambda: contents.append(to_safetensors(own, json.dumps(uses, separators=(",", ":")))))
     return contents.pop()
 
 

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import copy
+import glob
 import io
 import os
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
-from fnmatch import fnmatchcase
 from typing import Any
 
 import torch
@@ -18,16 +18,17 @@ from embank import Checkpoint, CheckpointNotFound, FileMissing, Save, Table, Upd
 from embank._config import Init
 from embank._save_files import own_tables
 from embank.torch._errors import RowsMismatch, is_replacing
+from embank.torch.modules._uses import IF_MEANT, differences, is_named, key_of, uses_on_ranks
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import end_jobs_of_other_models, refuse_declared_jobs, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves import _per_rank
 from embank.torch.saves._cut import between_jobs, tables_of
-from embank.torch.saves._renamed import features_of
+from embank.torch.saves._renamed import features_in, features_of, saved_uses
 from embank.torch.saves._save_folder import SaveFolder
 from embank.torch.saves._table_checkpoint import banks_of, find_checkpoint, fits_init
 from embank.torch.state._loading import has_only_own_steps
 from embank.torch.state._ownership import Notes, on_any_rank, trainable
-from embank.torch.tensors._bank import UNBOUNDED
 from embank.torch.tensors._moment_tensor import MomentTensor
 from embank.torch.tensors._moments import REPLACED, is_untrained, record_of
 from embank.torch.tensors._weight import Weight
@@ -57,16 +58,16 @@ def warm_start(
         model: The converted model, wrapped as the saved one was.
         skip: What to leave out, on either side: keys of the state dict or names of tables, with ``*`` for any
             text. What the model skips stays as it is.
-        resized: The tables, named likewise, whose ids mean the same though their ``num_embeddings`` differs.
-            That is so if a vocabulary has grown, and not if ids are hashed modulo that number.
+        resized: The tables, named likewise, whose use differs on purpose, as for :func:`resume`. If the
+            number of ranks has changed, also the weights that differed between them. All get rank 0's.
         optimizer_state: Copies the rows' optimizer state too. The optimizers must be of the same kinds.
         key: The model's key in the ``state`` that was saved.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Raises:
-        RowsMismatch: It names all that only one side has, or that has another shape, or another ``init``
-            than the script names, and is not in ``skip``. Or another program has trained a table that is
-            frozen here, or has trained the saved table itself since the save. Nothing has changed.
+        RowsMismatch: It names all that only one side has, or that has another shape or use, or another
+            ``init`` than the script names, and is not in ``skip``. Or another program has trained a table
+            that is frozen here, or has trained the saved table itself since the save. Nothing has changed.
         FileMissing: The rows were deleted while they were copied. Given a folder, it has then tried the
             latest save again, up to 20 times. Nothing has changed. Have the source keep more saves.
 
@@ -132,9 +133,24 @@ class WarmStart:
             raise ValueError(
                 f"the save in {self._url} holds no {self._key!r}, only {list(saved['stateful'])}"
             )
-        self.state, self._features = saved["stateful"][self._key], saved.get("features", {})
         self._rows = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(self._url)}
         self.sources, self._misfits = {}, list[str]()
+        place, is_old = (self._rows["url"], self._rows["checkpoint"]), "uses" not in saved
+        heights = self._ranks.on_first(lambda: _native.checkpoint_heights(*place)) if is_old else []
+        self._uses = saved_uses(saved, dict(heights))
+        self.state = self._own_part(saved["stateful"][self._key], saved.get("by_rank", {}).get(self._key, []))
+
+    def _own_part(self, first: Any, by_rank: list[_per_rank.Differences]) -> Any:
+        """With another number of ranks, all take the ``first`` one's buffers, as under DDP."""
+        if len(by_rank) == self._ranks.size:
+            return _per_rank.with_differences(first, by_rank[self._ranks.rank])
+        learned = {key_of(name) for name, _ in self._model.named_parameters(remove_duplicate=False)}
+        for key in {str(path[0]) if path else self._key for its in by_rank for path, _ in its}:
+            if (key_of(key) in learned or key == self._key) and not is_named(
+                [key], self._skip + self._resized
+            ):
+                self._misfits.append(f"each of {len(by_rank)} ranks saved its own {key!r}")
+        return first
 
     def _pair_dense(self, present: Mapping[str, Any]) -> dict[str, Any]:
         """The saved entries to load into a model with the ``present`` state dict."""
@@ -174,7 +190,7 @@ class WarmStart:
         if misfits := on_any_rank(self._misfits, ranks):
             raise RowsMismatch(
                 f"the save in {self._url} does not fit the model: {'; '.join(misfits)}. Name in `skip` what "
-                "is to be left out."
+                f"is to be left out. {IF_MEANT}"
             )
         ranks.on_all(lambda: refuse_declared_jobs(tables))
         pairs = self._pairs_to_copy(tables, checkpoint)
@@ -256,49 +272,37 @@ class WarmStart:
         return contents
 
     def _skips(self, *names: str) -> bool:
-        return _is_named(names, self._skip)
+        return is_named(names, self._skip)
 
     def _pair_tables(self) -> None:
-        """By their keys. A collection's tables share a key, and go by their features."""
+        """By their keys. A collection's tables share a key, and go by their features, or else their names."""
         saved = {key: it.source.names for key, it in self.state.items() if isinstance(it, MomentTensor)}
-        features, unpaired, taken = features_of(self._banks), list[str](), set[str]()
-        banks = {
-            key: it.source.bank for key, it in self._model.state_dict().items() if isinstance(it, Weight)
-        }
-        place = self._rows["url"], self._rows["checkpoint"]
-        heights = dict(self._ranks.on_first(lambda: _native.checkpoint_heights(*place)) or ())
-        for key, bank in banks.items():
-            for own in bank.names:
+        ours, theirs, taken = features_of(self._banks), features_in(self._uses), set[str]()
+        for key, weight in self._model.state_dict().items():
+            for own in (names := weight.source.bank.names if isinstance(weight, Weight) else ()):
                 found = saved.get(key, [])
-                if own in features:
-                    found = [it for it in found if set(features[own]) & set(self._features.get(it, ()))]
+                if own in ours and any(it in theirs for it in found):
+                    found = [it for it in found if set(ours[own]) & set(theirs.get(it, ()))]
+                elif len(names) > 1 or len(found) > 1:  # Release 0.4 saved no features.
+                    if found and own not in found and not self._skips(key, own):
+                        self._misfits.append("the save names no features, so resume it and save it anew")
+                    found = [it for it in found if it == own]
                 taken.update(found)
                 if self._skips(key, own, *found):
                     continue
                 if len(found) != 1 or self.sources.setdefault(own, found[0]) != found[0]:
-                    unpaired.append(own)
-                elif (dim := self.state[key].shape[-1]) != bank.shape[-1]:
-                    self._misfits.append(f"the table {own!r} has the dim {bank.shape[-1]}, saved as {dim}")
-                elif not _is_named([key, own, *found], self._resized):
-                    ours = bank.client._num_embeddings.get(own, bank.height)
-                    theirs = heights.get(found[0], self.state[key].shape[0])
-                    if ours != theirs and UNBOUNDED not in (ours, theirs):
-                        self._misfits.append(
-                            f"the table {own!r} has num_embeddings={ours}, saved as {theirs} (name it in "
-                            "`resized` if its ids mean the same)"
-                        )
+                    self._misfits.append(f"the save lacks the table {own!r}")
+                elif is_named([key], self._resized):
+                    self._resized.append(glob.escape(own))
         taken = set(on_any_rank(taken, self._ranks))
-        self._misfits += [f"the save lacks the table {it!r}" for it in unpaired]
-        for key, names in saved.items():
-            unused = (it for it in names if it not in taken and not self._skips(key, it))
+        for key, its in saved.items():
+            unused = (it for it in its if it not in taken and not self._skips(key, it))
             self._misfits += [f"the model lacks the table {it!r}" for it in unused]
+        uses = uses_on_ranks({self._key: self._model}, self._banks, self._ranks)
+        self._misfits += differences(uses, self._uses, self._resized, sources=self.sources)
 
 
 def _is_ours(table: Table) -> bool:
     with suppress(*REPLACED):
         return has_only_own_steps(table)
     return False
-
-
-def _is_named(names: Sequence[str], patterns: Sequence[str]) -> bool:
-    return any(fnmatchcase(name, pattern) for name in names for pattern in patterns)

@@ -60,7 +60,8 @@ def export(model: nn.Module, example: Any) -> Exported:
     found = (getattr(it.rows_of, "__self__", None) for it in model.modules() if isinstance(it, Served))
     if not isinstance(loaded := next(found, None), LoadedVersion):
         raise ValueError("publish the model, and export a new one that load_version has given that version")
-    inputs = example if type(example) is tuple else (example,)
+    # PyTorch would take a tensor that occurs twice for one input.
+    inputs = tree_map_only(Tensor, torch.clone, example if type(example) is tuple else (example,))
     loaded._refuse_if_held("export")
     # Tracing swaps the model's weights for fakes.
     with loaded._refreshing, loaded._alone(), _calls_kept_from_tracer(loaded), torch.no_grad():

@@ -4,26 +4,41 @@ from __future__ import annotations
 
 import logging
 import os
+import re
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from functools import wraps
+from functools import partial, wraps
 from typing import Any
 from weakref import WeakSet, ref
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
 from embank._batch import Values
-from embank.torch._errors import RowsMismatch
+from embank.torch._errors import RowsMismatch, WeightError
+from embank.torch._tracing import may_be_traced, refuse_export
 from embank.torch.modules._convertible import table_name
 from embank.torch.modules._guess import Guesser
 from embank.torch.modules._table_module import TableModule
+from embank.torch.modules._uses import IF_MEANT, differences, is_named, key_of, uses_in
 from embank.torch.prefetching._batch_copy import copy_of
-from embank.torch.scoring._modules import RowsOf, Served, ServedTable, serve_in_place
+from embank.torch.scoring._modules import (
+    Layout,
+    RowsOf,
+    Served,
+    ServedTable,
+    has_known_forward,
+    pool_as_trained,
+    serve_in_place,
+)
 from embank.torch.scoring._sources import MOST_IDS, Files, Service, Version, VersionGone, open_source
 from embank.torch.tensors._lookup import host_ids
+
+_SMALL_TABLE_BYTES = 256 << 20
+_OF_RANK = re.compile(r"^rank\d+\.")
 
 
 def load_version(
@@ -37,13 +52,14 @@ def load_version(
     prefix: str = "",
     tables: Mapping[str, str] | None = None,
     strict: bool = True,
+    resized: Collection[str] = (),
     token: str | None = None,
     timeout: float = 30.0,
 ) -> LoadedVersion:
     """Gives ``model`` the dense weights and the rows of a version that :func:`publish` wrote.
 
     It needs no cluster. The model then computes what the trained one did in ``eval()`` mode, with the same
-    pooling, padding and first values for untrained ids. Any number of threads may call it.
+    pooling, padding, order of columns and first values for untrained ids. Any number of threads may call it.
 
     Args:
         url: The folder or ``s3://bucket/prefix`` of the versions, whose rows this process then holds. Or
@@ -59,6 +75,8 @@ def load_version(
         prefix: As it was given to :func:`convert` or ``embank.torchrec.Rows``.
         tables: The tables' names by their modules', for those that were not named after their modules.
         strict: Turn it off if the version has weights or tables that the model leaves out on purpose.
+        resized: The tables whose use differs on purpose, as for :func:`resume`. Also the weights that
+            differed between the trainer's ranks, if the model is to take rank 0's.
         token, timeout: For the calls of ``embank serve``. The timeout is in seconds.
 
     Raises:
@@ -82,7 +100,8 @@ def load_version(
     source = open_source(url, version, token, timeout)
     first = source.other_than(None)
     assert first is not None
-    return LoadedVersion(model, source, first, _tables_of(model, first, prefix, tables or {}), strict, follow)
+    found = _tables_of(model, first, prefix, tables or {})
+    return LoadedVersion(model, source, first, found, strict, resized, follow)
 
 
 class LoadedVersion:
@@ -107,11 +126,15 @@ class LoadedVersion:
         first: Version,
         tables: dict[nn.Module, ServedTable],
         strict: bool,
+        resized: Collection[str],
         follow: float | None,
     ) -> None:
         self._model, self._source, self._strict, self._interval = model, source, strict, follow
         self._tables, self._failure, self._guesser = set(tables.values()), "", Guesser()
         self._by_name = {it.name: it for it in self._tables}
+        self._resized, self._layouts = resized, dict[nn.Module, Layout]()
+        self._uses = uses_in(model, "", {module: it.name for module, it in tables.items()}.get)
+        self._collections = {key_of(name): it for name, it in model.named_modules() if has_known_forward(it)}
         moved = {
             f"{name}.weight".lstrip(".")
             for name, it in model.named_modules(remove_duplicate=False)
@@ -132,7 +155,9 @@ class LoadedVersion:
         for module, table in tables.items():
             if not isinstance(module, Served):
                 serve_in_place(module, table, device)
-            vars(module)["rows_of"] = self._rows_of
+            vars(module).update(rows_of=self._rows_of, weight_of=self._weight_of)
+        for module in self._collections.values():
+            vars(module)["forward"] = partial(pool_as_trained, module, self._layouts)
         self._start_afresh()
         self._set(first, weights)
         model.eval().requires_grad_(False)
@@ -241,12 +266,37 @@ class LoadedVersion:
     def _rows_of(self, table: str, dim: int, ids: Tensor) -> Tensor:
         if self._thread.rows_of:
             return self._thread.rows_of(table, dim, ids)
+        if may_be_traced():
+            refuse_export()
+        self._require_held()
+        return self._look_up(table, dim, ids)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _weight_of(self, module: Any) -> Tensor:
+        """It is read once for each version, and an export takes it as it does a dense weight."""
+        table, height, like = module.table, module.num_embeddings, module._like
+        is_small = height is not None and (
+            table.name in self._small or 4 * height * table.dim <= _SMALL_TABLE_BYTES
+        )
+        # A version has zeros for a bag's padding, whatever the weight had there.
+        if not is_small or (isinstance(module, nn.EmbeddingBag) and module.padding_idx is not None):
+            raise WeightError(
+                f"the table {table.name!r} has no weight in a scorer, since it is not small, or is a padded "
+                "bag's. For its rows, call a module with their ids"
+            )
+        self._require_held()
+        if (key := (table.name, height, like.dtype, like.device)) not in (read := self._read_weights):
+            with torch.inference_mode(False):
+                rows = self._source.rows(self.number, table.name, np.arange(height))
+                read[key] = torch.from_numpy(rows).to(like)
+        return read[key]
+
+    def _require_held(self) -> None:
         if self._interval and not self._thread.holds:
             raise RuntimeError(
                 "a part of a model that follows versions was called by itself, so it could mix two of them. "
                 "Call it inside `with loaded.held():`, where `loaded` is what load_version returned."
             )
-        return self._look_up(table, dim, ids)
 
     def _look_up(self, table: str, dim: int, ids: Tensor) -> Tensor:
         flat, rows = host_ids(ids), None
@@ -258,10 +308,11 @@ class LoadedVersion:
 
     def _weights_of(self, version: Version, device: torch.device) -> dict[str, Tensor]:
         """Raises unless the version fits the model."""
-        dense, dims = _unwrapped(version.dense, self._dense), {it.name: it.dim for it in self._tables}
+        dense = _unwrapped(version.dense, self._dense)
+        of_ranks = {it: own for it in dense if (own := _OF_RANK.sub("", it)) != it and it not in self._dense}
         ours = {("weight", name): it for name, it in self._dense.items()}
-        theirs = {("weight", name): it.shape for name, it in dense.items()}
-        ours |= {("table", name): (it,) for name, it in dims.items()}
+        theirs = {("weight", name): it.shape for name, it in dense.items() if name not in of_ranks}
+        ours |= {("table", it.name): (it.dim,) for it in self._tables}
         theirs |= {("table", name): (it,) for name, it in version.dims.items()}
         faults = [
             f"the {key[0]} {key[1]!r} is {ours.get(key, 'missing')} in the model and "
@@ -270,14 +321,21 @@ class LoadedVersion:
             if ours.get(key) != theirs.get(key)
         ]
         faults += [
-            f"the model has the table {it.name!r} in two widths"
-            for it in self._tables
-            if it.dim != dims[it.name]
+            f"its ranks each had their own {it!r} (to take rank 0's, name it in `resized`)"
+            for it in dict.fromkeys(of_ranks.values())
+            if it in self._dense and not is_named([it], self._resized)
         ]
+        layouts = self._layouts_of(version)
+        applied = {key for key, it in self._collections.items() if it in layouts}
+        uses: Any = [
+            {field: it for field, it in use.items() if field != "column" or use["key"] not in applied}
+            for use in self._uses
+        ]
+        faults += differences(uses, version.uses, self._resized, strict=self._strict)
         if faults:
             raise RowsMismatch(
                 f"version {version.number} is not of this model: {'; '.join(faults[:8])}. If only tables' "
-                "names differ, pass `prefix` or `tables`. To leave parts out, pass strict=False."
+                f"names differ, pass `prefix` or `tables`. To leave parts out, pass strict=False. {IF_MEANT}"
             )
         present = self._model.state_dict()
         like = {
@@ -286,6 +344,19 @@ class LoadedVersion:
         }
         with torch.inference_mode(False):
             return {name: torch.from_numpy(dense[name]).to(*it) for name, it in like.items()}
+
+    def _layouts_of(self, version: Version) -> dict[nn.Module, Layout]:
+        """Of the collections that have no feature which the trained ones lacked."""
+        layouts, trained = (
+            {},
+            sorted((it for it in version.uses if "column" in it), key=lambda it: it["column"]),
+        )
+        for key, module in self._collections.items():
+            own = {it["feature"] for it in self._uses if it["key"] == key}
+            its = {it["feature"]: it for it in trained if it.get("key") == key and it["feature"] in own}
+            if its.keys() == own:
+                layouts[module] = Layout([*its], any(it["is_weighted"] is None for it in its.values()))
+        return layouts
 
     def _set(self, version: Version, weights: dict[str, Tensor]) -> None:
         """Gives the model a version's weights.
@@ -298,6 +369,10 @@ class LoadedVersion:
                     it.data, weights[name] = weights[name], it
             self._model.load_state_dict(weights, strict=False, assign=True)
             self.number, self.step = version.number, version.step
+            self._layouts.clear()
+            self._layouts.update(self._layouts_of(version))
+            self._small = {it["table"] for it in version.uses if it.get("is_small")}
+            self._read_weights: dict[object, Tensor] = {}
 
     def _start_afresh(self) -> None:
         """Makes the locks anew. A forked process needs that too, since it has none of the other threads."""
@@ -364,8 +439,9 @@ def _tables_of(
 def _unwrapped(dense: dict[str, Any], own: Mapping[str, Any]) -> dict[str, Any]:
     """Without what DDP and ``torch.compile`` add to the names."""
     dense = {name.replace("_orig_mod.", ""): it for name, it in dense.items()}
-    is_wrapped = dense.keys().isdisjoint(own) and all(it.startswith("module.") for it in dense)
-    return {name.removeprefix("module."): it for name, it in dense.items()} if is_wrapped else dense
+    wrapper = re.compile(r"^(rank\d+\.)?module\.")
+    is_wrapped = dense.keys().isdisjoint(own) and all(map(wrapper.match, dense))
+    return {wrapper.sub(r"\1", name): it for name, it in dense.items()} if is_wrapped else dense
 
 
 def _after_fork() -> None:

@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import copy
+import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Any, NoReturn
+from functools import partialmethod
+from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_map_only
 
 from embank.torch._errors import WeightError
 from embank.torch.modules._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch.modules._modules import Embedding, EmbeddingBag
+from embank.torch.modules._uses import Use, use_of
 from embank.torch.tensors._pooling import pool
 
 RowsOf = Callable[[str, int, Tensor], Tensor]
@@ -45,13 +50,15 @@ class Served(nn.Module):
 
     table: ServedTable
     rows_of: RowsOf | None = None
+    weight_of: Callable[[Served], Tensor] | None = None
+    num_embeddings: int | None
     padding_idx: int | None
     _like: Tensor
     """It is empty, and follows ``to()``."""
 
     @property
-    def weight(self) -> _NoWeight:
-        return _NoWeight(self._like.dtype, self._like.device)
+    def weight(self) -> _Weight:
+        return _Weight(self)
 
     def extra_repr(self) -> str:
         return f"{self.table.name!r}, {self.table.dim}"
@@ -88,6 +95,10 @@ class ServedBag(Served, nn.EmbeddingBag):  # type: ignore[misc]
             pooled = self._pool_without_loops(rows, is_padding, offsets, weights)
         else:
             rows, padding = rows.flatten(0, -2), None if is_padding is None else is_padding.flatten()
+            # PyTorch's kernels disagree on whether ids beyond the last offset are in the last bag.
+            if self.include_last_offset and offsets is not None and (end := int(offsets[-1])) < len(rows):
+                parts = tree_map_only(Tensor, lambda it: it[:end], (input, rows, padding, weights))
+                input, rows, padding, weights = parts
             pooled = pool(rows, padding, input.shape, offsets, self.include_last_offset, self.mode, weights)
         return pooled.to(self._like.dtype)
 
@@ -101,12 +112,15 @@ class ServedBag(Served, nn.EmbeddingBag):  # type: ignore[misc]
         if offsets is None:
             pooled, counts = rows.amax(1) if is_max else rows.sum(1), kept.sum(1)
         else:
-            starts = (offsets[:-1] if self.include_last_offset else offsets).to(rows.device, torch.int64)
+            starts = offsets.to(rows.device, torch.int64)
             begun = starts.new_zeros(rows.shape[0] + 1).scatter_add(0, starts, torch.ones_like(starts))
-            bags, shape = (begun.cumsum(0)[:-1] - 1).unsqueeze(1), (starts.shape[0], rows.shape[1])
+            # The ids before the first offset, and those beyond a last one, go into bags that are cut off.
+            bags, shape = begun.cumsum(0)[:-1].unsqueeze(1), (starts.shape[0] + 1, rows.shape[1])
             empty = rows.new_full(shape, -torch.inf if is_max else 0)
             pooled = empty.scatter_reduce(0, bags.expand_as(rows), rows, "amax" if is_max else "sum")
             counts = kept.new_zeros(shape[0], 1).scatter_add(0, bags, kept)
+            own = torch.arange(starts.shape[0] - int(self.include_last_offset), device=rows.device) + 1
+            pooled, counts = pooled.index_select(0, own), counts.index_select(0, own)
         if is_max:
             return pooled.masked_fill(counts == 0, 0)
         return pooled / counts.clamp(min=1) if self.mode == "mean" else pooled
@@ -121,25 +135,66 @@ def serve_in_place(module: Any, table: ServedTable, device: torch.device | str) 
     return module
 
 
-@dataclass
-class _NoWeight:
-    """TorchRec asks for its type. To compute with it is an error."""
+class _Weight:
+    """Gets a small table's rows when it is computed with. TorchRec asks for its type in every call."""
 
-    dtype: torch.dtype
-    device: torch.device
+    def __init__(self, module: Served) -> None:
+        self._module, self.dtype, self.device = module, module._like.dtype, module._like.device
+        if module.num_embeddings is not None:
+            self.shape = torch.Size([module.num_embeddings, module.table.dim])
+
+    def _rows(self) -> Tensor:
+        if self._module.weight_of is None:
+            raise WeightError(f"the table {self._module.table.name!r} has no rows until load_version")
+        return self._module.weight_of(self._module)
 
     @classmethod
-    def __torch_function__(cls, *_args: Any, **_options: Any) -> NoReturn:
-        raise WeightError(
-            "a loaded version's table has no weight. For its rows, call the module with their ids"
-        )
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), options: Any = None) -> Any:
+        args, options = tree_map_only(_Weight, _Weight._rows, (args, options or {}))
+        return function(*args, **options)
 
-    def __getattr__(self, name: str) -> NoReturn:
+    def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
             raise AttributeError(name)
-        self.__torch_function__()
+        return getattr(self._rows(), name)
 
-    __getitem__ = __torch_function__
+    def _call(self, method: str, *args: Any) -> Any:
+        return self.__torch_function__(getattr(Tensor, method), (), (self, *args))
+
+
+_BINARY = "add", "sub", "mul", "truediv", "matmul", "pow"
+_OTHERS = "getitem", "len", "iter", "neg", "abs", "eq", "ne", "lt", "le", "gt", "ge"
+for _name in (*_BINARY, *(f"r{it}" for it in _BINARY), *_OTHERS):
+    setattr(_Weight, f"__{_name}__", partialmethod(_Weight._call, f"__{_name}__"))
+
+
+@dataclass
+class Layout:
+    """How a trained collection has pooled."""
+
+    columns: list[str]
+    takes_any_weights: bool
+
+
+def has_known_forward(module: nn.Module) -> bool:
+    """Whether it is a collection that :func:`pool_as_trained` can call."""
+    torchrec = sys.modules.get("torchrec")
+    return type(module).forward in (_Bags.forward, torchrec and torchrec.EmbeddingBagCollection.forward)
+
+
+def pool_as_trained(collection: Any, layouts: Mapping[nn.Module, Layout], features: Any) -> Any:
+    """TorchRec's sharded collections order their columns by the plan, and apply any weights that ids have."""
+    if (layout := layouts.get(collection)) and layout.takes_any_weights and not isinstance(collection, _Bags):
+        weights = features.weights_or_none() if hasattr(features, "weights_or_none") else None
+        collection = copy.copy(collection)  # Other threads are calling it too.
+        collection._is_weighted = weights is not None and weights.is_floating_point()
+    pooled = type(collection).forward(collection, features)
+    if not layout or pooled.keys() == layout.columns:
+        return pooled
+    parts = {it: pooled[it] for it in layout.columns}
+    if isinstance(pooled, KeyedTensor):
+        return KeyedTensor(parts)
+    return pooled.from_tensor_list([*parts], [*parts.values()])
 
 
 def _embedding(table: ServedTable, **options: Any) -> nn.Module:
@@ -156,7 +211,7 @@ def _module(
     kind: type, table: ServedTable, padding_idx: int | None = None, device: Any = None, **options: Any
 ) -> nn.Module:
     made: Served = serve_in_place(kind(1, table.dim, device="meta", **options), table, device or "cpu")
-    made.padding_idx = padding_idx
+    vars(made).update(padding_idx=padding_idx, num_embeddings=None)
     return made
 
 
@@ -175,6 +230,13 @@ class _Bags(nn.Module):
         self.modes = {name: mode if isinstance(mode, str) else mode[name] for name in features}
         self.bags = nn.ModuleList(_bag(it, mode=self.modes[name], **options) for name, it in features.items())
         self.is_weighted = is_weighted
+
+    def _uses(self) -> list[Use]:
+        bags: Any = enumerate(zip(self.modes, self.bags, strict=True))
+        return [
+            use_of(it, it.table.name) | {"feature": name, "column": at, "is_weighted": bool(self.is_weighted)}
+            for at, (name, it) in bags
+        ]
 
     def forward(self, features: Any) -> KeyedTensor:
         if not isinstance(features, Mapping):

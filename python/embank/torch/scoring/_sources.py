@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import json
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from embank import Batch, Denied, Error, Unavailable
 from embank._batch import Values
 from embank.serving import Reader
+from embank.torch.modules._uses import Use
 
 MOST_IDS = 1 << 18
 """In one call of ``embank serve``."""
@@ -29,6 +31,13 @@ class Version:
     step: int | None
     dims: dict[str, int]
     dense: dict[str, NDArray[Any]]
+    noted_uses: str | None
+
+    @cached_property
+    def uses(self) -> list[Use]:
+        """One of 0.5, or of ``embank.serving.publish``, has only its tables' widths."""
+        noted = self.noted_uses and json.loads(self.noted_uses)
+        return noted or [Use(table=name, dim=dim) for name, dim in self.dims.items()]
 
 
 class Files:
@@ -46,8 +55,9 @@ class Files:
         reader = self._reader
         if in_use is not None:
             reader._reader.refresh(in_use)
-        number = reader.versions[-1]
-        return None if number == in_use else Version(number, reader.step, reader.tables, reader.dense())
+        if (number := reader.versions[-1]) == in_use:
+            return None
+        return Version(number, reader.step, reader.tables, reader.dense(), reader._reader.uses(number))
 
     def rows(self, version: int, table: str, ids: NDArray[np.int64]) -> Values:
         try:
@@ -73,7 +83,9 @@ class Service:
         dims = {it.name: it.shape[-1] for it in describe("rows", str(number)).outputs}
         found = (answer := self._infer("dense", [], number)).get_response()
         step = found.parameters["step"].int64_param if "step" in found.parameters else None
-        return Version(number, step, dims, {it.name: answer.as_numpy(it.name).copy() for it in found.outputs})
+        uses = found.parameters["uses"].string_param if "uses" in found.parameters else None
+        dense = {it.name: answer.as_numpy(it.name).copy() for it in found.outputs}
+        return Version(number, step, dims, dense, uses)
 
     def rows(self, version: int, table: str, ids: NDArray[np.int64]) -> Values:
         parts = np.array_split(ids, len(ids) // MOST_IDS + 1)
