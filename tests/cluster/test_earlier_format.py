@@ -1,7 +1,8 @@
 """Data folders, checkpoints and exports that earlier releases wrote give the bits that they gave then.
 
 Commit 5dff9c7 wrote format 4, ab2880d4 format 5, e2620a9d format 6, a2aadd4d format 7, 9d726184 format 8,
-6778d184 format 9 and fa3f4db3 format 10. `earlier/write.py` made their archives, and says what those hold.
+6778d184 format 9, fa3f4db3 format 10 and 30054382 format 11. `earlier/write.py` made their archives, and says
+what those hold.
 
 `format-4.zip` was copied from a running `embank.local` of commit 5dff9c7, with the rows that it served. It
 has a table for each optimizer and one with a retention. Solo jobs on each wire, a synchronous job and a
@@ -37,9 +38,10 @@ import embank
 from harness import Node, free_port, run_embank, wait_until
 
 EARLIER = Path(__file__).with_name("earlier")
+WITH_SAVES = ["9d726184", "6778d184", "fa3f4db3", "30054382"]
 
 
-@pytest.fixture(params=["5dff9c7", "ab2880d4", "e2620a9d", "a2aadd4d", "9d726184", "6778d184", "fa3f4db3"])
+@pytest.fixture(params=["5dff9c7", "ab2880d4", "e2620a9d", "a2aadd4d", *WITH_SAVES])
 def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     with tarfile.open(EARLIER / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -124,7 +126,7 @@ def test_exports_serve_and_import_whole(stored: Path) -> None:
             assert (client.table(dtype).read(IDS)[0] == observe_export(folder)["values"]).all()
 
 
-@pytest.mark.parametrize("stored", ["9d726184", "6778d184", "fa3f4db3"], indirect=True)
+@pytest.mark.parametrize("stored", WITH_SAVES, indirect=True)
 def test_so_do_rows_on_disk_versions_and_saves(stored: Path) -> None:
     has_heir = format_of(stored / "cluster") == 8  # Later releases roll a table back by loading a copy.
     with started(stored / "cluster", *LITTLE_MEMORY) as client:

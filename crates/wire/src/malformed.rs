@@ -1,7 +1,7 @@
 //! Why bytes were rejected.
 
 /// Raised only by a change that `docs/internals/formats.md` does not allow. Processes that differ in it refuse each other.
-pub const PROTOCOL: u16 = 11;
+pub const PROTOCOL: u16 = 12;
 
 /// Why bytes from a peer or a disk were rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

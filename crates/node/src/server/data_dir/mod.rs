@@ -37,7 +37,7 @@ const MARKS_FILE: &str = "marks";
 const MARKS_MAGIC: &[u8] = b"embank marks 1\n";
 /// Tells a later run where the log ends. Without it, any loss that was ever accepted may be about these rows.
 const TIP_FILE: &str = "former-tip";
-const FORMAT: u32 = 11;
+const FORMAT: u32 = 12;
 /// Its logs and extents are still read. The first run raises it, since an older release could not apply what is logged then.
 const OLDEST_FORMAT: u32 = 4;
 const REPLICA: &str = "shard-";
