@@ -49,6 +49,8 @@ spec:
           env:
             - {name: EMBANK_TLS_CA, value: /etc/embank/ca.pem}
             - {name: EMBANK_TOKEN_FILE, value: /etc/embank/worker-token}
+            # Otherwise torchrun kills the trainers 30 s into the grace period.
+            - {name: TORCH_ELASTIC_SHUTDOWN_TIMEOUT, value: "115"}
             # Without this, a replaced host cannot join.
             - {name: TORCH_DISABLE_SHARE_RDZV_TCP_STORE, value: "1"}
           securityContext:

@@ -40,6 +40,16 @@ def test_the_manifests_give_trainers_and_servers_a_place_to_save():
         assert "secretRef: {name: embank-s3" in (ROOT / f"deploy/kubernetes/{role}.yaml").read_text()
 
 
+def test_torchrun_leaves_the_trainers_their_pods_grace_period(monkeypatch):
+    from torch.distributed.launcher import LaunchConfig
+
+    *_, job = yaml.safe_load_all((ROOT / "deploy/kubernetes/trainers.yaml").read_text())
+    pod = job["spec"]["template"]["spec"]
+    for variable in pod["containers"][0]["env"]:
+        monkeypatch.setenv(variable["name"], variable["value"])
+    assert 0 < pod["terminationGracePeriodSeconds"] - LaunchConfig(1, 1, 1).shutdown_timeout <= 10
+
+
 def test_nodes_run_on_the_credentials_that_the_script_makes(tmp_path):
     subprocess.run([ROOT / "deploy/make-credentials", tmp_path, "127.0.0.1", "*.example"], check=True)
     settings = kubernetes_settings().items()
