@@ -67,7 +67,7 @@ def test_old_disks_serve_the_rows_from_before_a_load_that_they_missed(tmp_path, 
         assert step() == {4}
 
 
-@pytest.mark.parametrize("change", ["storage", "dim", "nothing"])
+@pytest.mark.parametrize("change", ["storage", "dim", "drop", "nothing"])
 def test_a_copy_that_missed_a_change_of_shape_keeps_its_rows_for_salvage(tmp_path, change):
     with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
         with embank.connect(cluster.address, timeout=60) as client:
@@ -76,8 +76,10 @@ def test_a_copy_that_missed_a_change_of_shape_keeps_its_rows_for_salvage(tmp_pat
         cluster.run("checkpoint", tmp_path / "saved")
         (old := cluster.holders()[1]).stop()
         cluster.wait_until_redundant()
-        if change == "dim":
+        if change in ("dim", "drop"):
             with embank.connect(cluster.address, timeout=60) as client:
+                if change == "drop":  # As after a load by 0.3, the new table names none that it replaced.
+                    client.drop_table("ads")
                 client.import_table("ads", np.ones((5, 3), np.float32), overwrite=True, **SETTINGS)
         else:
             flags = ["--storage", "int16"] if change == "storage" else []

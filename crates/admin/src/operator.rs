@@ -182,11 +182,11 @@ impl Operator {
         }
     }
 
-    /// The tables that have taken another's place without its shape or by an import. A copy of a shard that has missed
+    /// The tables that were loaded, or have taken another's place. A copy of a shard that has missed
     /// that may be unable to serve its rows.
     pub fn replaced_tables(&self) -> Result<Vec<TableInfo>> {
         let mut tables = read_catalog(&self.control)?.tables;
-        tables.retain(|table| table.imported_over.is_some() && !table.loading);
+        tables.retain(|table| (table.is_imported || table.imported_over.is_some()) && !table.loading);
         Ok(tables)
     }
 
