@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import resource
 import socket
 import subprocess
 import sys
@@ -87,8 +88,26 @@ def test_a_server_keeps_descriptors_for_its_own_files(tmp_path: Path, role: int)
                 strangers.enter_context(socket.create_connection((host, int(port)), PATIENCE_S))
             write(table, 100)  # Several log files.
             assert client.checkpoint(tmp_path / "saved", progress=False)
+            if role == WORKER:
+                wait_until(lambda: "turns workers away" in cluster.run("status"), "the status says so")
         assert server.running
         assert ("limit on open files" in server.log.read_text()) == (role == WORKER)
+
+
+def test_a_small_server_takes_a_connection_from_every_thread_of_a_thousand_workers(tmp_path: Path) -> None:
+    """Once shards have moved, each of a cache's four threads needs most servers."""
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    cluster = Cluster(tmp_path, 1, 1, coordinator_flags=STEADY, server_flags=["--memory", "1GiB"])
+    limit_open_files(cluster.servers[0], 1000 + 14 + 10 * 1000)  # As the sizing guide has it.
+    with cluster, contextlib.ExitStack() as workers:
+        for _ in range(4 * 1000):
+            workers.enter_context(RawWorker(cluster.servers[0].address))
+        with embank.connect(cluster.address, cache=NO_CACHE, timeout=30) as client:
+            for dim in 1, 2, 256:  # The frames of the first two would be small, but for the crowd.
+                write(table := client.table(f"ads-{dim}", dim=dim))
+                assert (table.read(IDS)[1] == 1).all()
+        assert "turns workers away" not in cluster.run("status")
 
 
 def test_a_crowded_server_makes_room_for_the_files_of_new_shards(tmp_path: Path) -> None:

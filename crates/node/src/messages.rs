@@ -65,6 +65,8 @@ pub(crate) struct Figures {
     pub expiry_lags: Vec<(ShardId, ExpiryLag)>,
     /// Of the replicas that have counted any.
     pub updates_abandoned: Vec<(ShardId, u64)>,
+    /// Whether it has lately had no room for a worker's connection.
+    pub refuses_workers: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -67,6 +67,7 @@ impl Coordinator {
                 self.unreadable_row_warnings(&map),
                 self.paused_rebuild_warnings(&map),
                 self.dial_warnings(&map),
+                self.crowding_warnings(&map),
                 missed.collect(),
             ]
             .concat(),
@@ -217,6 +218,21 @@ impl Coordinator {
                  --advertise, its certificate and the firewall.",
                 entry.contact.address
             ))
+        };
+        map.servers.iter().filter_map(warning).collect()
+    }
+
+    fn crowding_warnings(&self, map: &ClusterMap) -> Vec<String> {
+        let registrations = self.registrations.lock();
+        let warning = |(server, entry): (&ServerId, &ServerEntry)| {
+            let refuses =
+                entry.state != ServerState::Dead && registrations.get(server)?.figures.refuses_workers;
+            refuses.then(|| {
+                format!(
+                    "Server {server} has no room for more connections, and turns workers away: raise its hard limit on \
+                     open files, or else its --memory."
+                )
+            })
         };
         map.servers.iter().filter_map(warning).collect()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embank_placement::{ClusterMap, CoordinatorId, Member};
 use embank_store::{Purpose, ReadCounts};
@@ -69,6 +69,7 @@ pub(super) struct ServerMetrics {
     /// For rows in use, and for walks.
     disk_reads: Mutex<[ReadCounts; 2]>,
     connections_refused: AtomicU64,
+    last_refusal: Mutex<Option<Instant>>,
     has_caught_up: AtomicBool,
     is_leaving: AtomicBool,
     /// The coordinators that have dialled this server, each with why it last failed, if it did.
@@ -95,6 +96,7 @@ impl Default for ServerMetrics {
             work_us: 0.into(),
             disk_reads: Mutex::default(),
             connections_refused: 0.into(),
+            last_refusal: Mutex::default(),
             has_caught_up,
             is_leaving,
             dials: Mutex::default(),
@@ -132,12 +134,18 @@ impl ServerMetrics {
     }
 
     pub fn count_refused_connection(&self, OpenFiles(open_files): OpenFiles) {
+        *self.last_refusal.lock() = Some(Instant::now());
         if self.connections_refused.fetch_add(1, Relaxed).wrapping_add(1).is_power_of_two() {
             tracing::error!(
                 open_files,
                 "refusing workers: raise the hard limit on open files, or else --memory"
             );
         }
+    }
+
+    /// A worker that was refused dials again within seconds, for as long as it waits.
+    pub fn refuses_workers(&self) -> bool {
+        self.last_refusal.lock().is_some_and(|at| at.elapsed() < Duration::from_secs(30))
     }
 
     pub fn note_leaving(&self) {

@@ -1,8 +1,8 @@
 //! The memory that requests and replies take on their way through a server, bounded for all callers together.
 //!
 //! A large frame is read only once the pool for requests has room for it, and a large read is answered only
-//! while the pool for replies has room. Small ones never wait, so each connection may hold a little by itself,
-//! and the number of connections is bounded too. A caller that stalls while a pool is full is disconnected,
+//! while the pool for replies has room. Small ones never wait, so each connection may hold a little by itself:
+//! the less, the more connections there are. Their number is bounded too. A caller that stalls while a pool is full is disconnected,
 //! which costs it only a retry.
 //!
 //! Callers often stall together, and those in line show it only once they have room. So if the line has not moved since
@@ -28,14 +28,17 @@ use super::standing::{Rank, Standings};
 
 /// Each pool has this fraction of the memory budget, and at least enough for the largest frame.
 const POOL_SHARE: u64 = 128;
-/// Connections are limited to as many as could take this fraction of it. Most take far less.
+/// There is room for as many connections as could take this fraction of it. Most take far less.
 const CONNECTIONS_SHARE: u64 = 16;
-/// What a connection may hold in each direction without asking a pool.
-pub(super) const SMALL_BYTES: usize = 64 << 10;
+/// What a connection may hold in each direction without asking a pool, while there is room for all.
+const SMALL_BYTES: usize = 64 << 10;
 /// About the most that a connection takes outside the pools.
 const CONNECTION_BYTES: u64 = 256 << 10;
-/// However small its budget, a server takes a job of a thousand workers, each of which is reconnecting.
-const MIN_CONNECTIONS: usize = 2048;
+/// Even a small budget has room for so many.
+const MIN_ROOMY_CONNECTIONS: usize = 2048;
+/// However small its budget, a server takes 2,000 workers, each of which is reconnecting. Once shards have moved, a worker
+/// has a connection for each thread of its cache, of which it has up to four by default.
+const MIN_CONNECTIONS: usize = 16_384;
 /// How long a caller may move no bytes at all while a pool is full.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a large frame's speed is judged. It is slow if its rest would take longer than [`STALL_TIMEOUT`].
@@ -48,6 +51,10 @@ const SLOW_AFTER: Duration = Duration::from_secs(10);
 pub(in crate::server) struct Buffers {
     pub pool_bytes: usize,
     pub max_connections: usize,
+    /// More than these share the allowances of so many.
+    roomy_connections: usize,
+    /// What a connection may now hold in each direction without asking a pool.
+    small_bytes: AtomicUsize,
     /// One permit for each byte.
     requests: Semaphore,
     /// Whoever holds these holds as many of `requests`, or is about to.
@@ -98,11 +105,13 @@ impl Pace {
 impl Buffers {
     pub fn new(memory_budget_bytes: u64) -> Self {
         let pool_bytes = ((memory_budget_bytes / POOL_SHARE) as usize).max(MAX_BODY_BYTES);
-        let max_connections =
-            ((memory_budget_bytes / CONNECTIONS_SHARE / CONNECTION_BYTES) as usize).max(MIN_CONNECTIONS);
+        let roomy_connections = ((memory_budget_bytes / CONNECTIONS_SHARE / CONNECTION_BYTES) as usize)
+            .max(MIN_ROOMY_CONNECTIONS);
         Self {
             pool_bytes,
-            max_connections,
+            max_connections: roomy_connections.max(MIN_CONNECTIONS),
+            roomy_connections,
+            small_bytes: SMALL_BYTES.into(),
             requests: Semaphore::new(pool_bytes),
             slow_requests: Semaphore::new(pool_bytes / 2),
             requests_aside: Semaphore::new(pool_bytes / 2),
@@ -113,6 +122,16 @@ impl Buffers {
             standings: Mutex::default(),
             is_reply_waiting: false.into(),
         }
+    }
+
+    pub fn small_bytes(&self) -> usize {
+        self.small_bytes.load(Relaxed)
+    }
+
+    /// Shares the allowances out among so many `connections`.
+    pub fn note_connections(&self, connections: usize) {
+        let roomy = self.roomy_connections;
+        self.small_bytes.store(SMALL_BYTES * roomy / connections.max(roomy), Relaxed);
     }
 
     /// Reads the next frame, of at most `limit` bytes. Large frames take turns, in order of arrival.
@@ -132,7 +151,7 @@ impl Buffers {
         let bytes = receiver.next_body_bytes(limit).await?;
         pace.note_idle(lap());
         let mut note_progress = || pace.note_arriving(lap()).then(&is_slow);
-        if bytes <= SMALL_BYTES {
+        if bytes <= self.small_bytes() {
             let body = receiver.receive_body(limit).await?;
             note_progress();
             return Ok(Frame { body, room: None, lane: None });
@@ -218,7 +237,7 @@ impl Buffers {
                 return flushed;
             }
             check_stall(sender.queued_bytes() == before && self.is_either_pool_full())?;
-            if lane.is_none() && unsent() > SMALL_BYTES {
+            if lane.is_none() && unsent() > self.small_bytes() {
                 lane = self.slow_replies.try_acquire_many(unsent().min(self.pool_bytes / 2) as u32).ok();
                 let is_in_the_way = lane.is_none() && !self.has_room_for_untried();
                 check_stall(is_in_the_way && self.is_reply_waiting.swap(false, Relaxed))?;
@@ -308,6 +327,17 @@ mod tests {
             pace.note_arriving(Duration::from_millis(within_ms))
         };
         (0..frames).filter(is_slow).count()
+    }
+
+    #[test]
+    fn more_connections_than_the_budget_has_room_for_hold_no_more_in_all() {
+        let buffers = Buffers::new(1 << 30);
+        assert!(buffers.max_connections >= 2000 * 4 * 2);
+        for connections in [1, 2048, 2049, 8000, buffers.max_connections, 100] {
+            buffers.note_connections(connections);
+            assert!(connections * buffers.small_bytes() <= 2048 * SMALL_BYTES);
+            assert_eq!(buffers.small_bytes() == SMALL_BYTES, connections <= 2048);
+        }
     }
 
     #[test]

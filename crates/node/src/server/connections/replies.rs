@@ -11,7 +11,7 @@ use embank_wire::{Author, Gatherer, Reply};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::buffers::{Buffers, SMALL_BYTES, STALL_TIMEOUT};
+use super::buffers::{Buffers, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
 use super::standing::{Rank, Trial};
 
@@ -61,6 +61,7 @@ impl ReplyQueues {
         if open.len() >= self.buffers.max_connections {
             return None;
         }
+        self.buffers.note_connections(open.len() + 1);
         let id = ConnectionId(self.last_id.fetch_add(1, Relaxed));
         let (gatherer, notify, unsent_bytes, reader) = Default::default();
         let queue = ReplyQueue { gatherer, notify, buffers: self.buffers.clone(), unsent_bytes, reader };
@@ -68,14 +69,16 @@ impl ReplyQueues {
     }
 
     pub fn close(&self, id: ConnectionId) {
-        self.open.write().remove(&id);
+        let mut open = self.open.write();
+        open.remove(&id);
+        self.buffers.note_connections(open.len());
     }
 
     /// Sets room aside for a reply of `bytes`, if its worker is taking its replies and the pool allows.
     pub fn reserve(&self, to: ConnectionId, bytes: usize) -> Option<Reservation> {
         let queue = self.open.read().get(&to)?.clone();
         let unsent = queue.unsent_bytes.load(Relaxed);
-        if unsent + bytes <= SMALL_BYTES {
+        if unsent + bytes <= self.buffers.small_bytes() {
             queue.count_unsent(bytes);
         } else if unsent >= FRAME_BYTES || !queue.take_room(bytes) {
             return None;
@@ -116,7 +119,7 @@ impl ReplyQueue {
     /// Whether the replies so far must be written before the connection's next request is taken.
     pub fn is_full(&self) -> bool {
         self.gatherer.lock().bytes()
-            >= if self.buffers.has_room_for_replies() { FRAME_BYTES } else { SMALL_BYTES }
+            >= if self.buffers.has_room_for_replies() { FRAME_BYTES } else { self.buffers.small_bytes() }
     }
 
     pub fn unsent_bytes(&self) -> usize {
