@@ -17,7 +17,7 @@ import embank
 from embank import _packed
 from embank._holders import Holder
 from harness import Cluster, wait_until
-from harness.process import free_port, is_running
+from harness.process import free_port, is_running, pause
 from harness.signals import Alarm, raise_alarm
 from harness.wire_tap import WireTap
 
@@ -184,6 +184,30 @@ def test_a_killed_and_a_paused_server_change_no_bit(tmp_path, wire):
             for table in client.tables():
                 client.drop_table(table.name)
         assert run(cluster, True) == calm
+
+
+def test_an_announcement_that_is_repeated_after_a_timeout_counts_once(connect, name):
+    def run(is_paused):
+        team = Team(partial(connect, timeout=4), name, [2, 1], job_name=f"{name}-{is_paused}")
+        table, once = team.job.tables[0], np.arange(ROWS, 2 * ROWS)
+        team.train(12)
+        if is_paused:
+            pause(agent := agent_of(table))
+            try:
+                for _ in range(2):
+                    with pytest.raises(embank.Unavailable):
+                        table.prefetch(once, team.job.steps_ahead)
+            finally:
+                os.kill(agent, signal.SIGCONT)
+        table.prefetch(once, team.job.steps_ahead)
+        team.train(3 * STRIDE)
+        summed = team.job.stats().floats_summed
+        team.finish()
+        for it in team.job.tables:
+            it.client.drop_table(it.name)
+        return summed
+
+    assert run(True) == run(False)
 
 
 def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(connect, name):

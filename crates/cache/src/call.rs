@@ -304,8 +304,8 @@ impl PendingCall {
         Self { wants_versions, ..self }
     }
 
-    /// Has a step ask for `consent` once nothing else can keep it from being accepted. Without that it fails with
-    /// [`Error::Interrupted`]. This way a trainer in another process can take a step back without an answer.
+    /// Has a step or an announcement ask for `consent` once nothing else can keep it from being accepted. Without that it fails with
+    /// [`Error::Interrupted`]. This way a trainer in another process can take either back without an answer.
     pub fn with_consent(self, consent: fn() -> bool) -> Self {
         Self { consent, ..self }
     }

@@ -51,8 +51,8 @@ pub fn prefetch_later(
     steps_ahead: u32,
     prepare: impl FnOnce() -> Vec<(Arc<Table>, Arc<Batch>)> + Send + 'static,
 ) -> Result<()> {
+    let prepared = std::cell::LazyCell::new(prepare);
     let errand = move || {
-        let prepared = prepare();
         let wanted = Vec::from_iter(prepared.iter().map(|(table, batch)| (&**table, batch)));
         read_only(&Operation::Prefetch { steps_ahead }, &wanted, || Floats::None).map(drop)
     };

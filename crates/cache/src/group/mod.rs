@@ -397,6 +397,7 @@ impl Group {
         } = pending;
         let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
         match call {
+            Call::Prefetch { .. } if !consent() => return Poll::Ready(Err(Error::Interrupted)),
             Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
             Call::Lookup(batches) => {
                 return self.look_up(now, rank, (*began, *wants_versions), batches, progress);

@@ -63,9 +63,15 @@ impl Connection {
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
     /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
     pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Reply> {
-        let is_step =
-            matches!(request, Request::Call { operation: Operation::Step(..) | Operation::Drain, .. });
-        if is_step {
+        let if_accepted = match request {
+            // For all that this trainer knows then, every update is still pending.
+            Request::Call { operation: Operation::Step(..) | Operation::Drain, .. } => {
+                Some(Answer::Accepted { pending: u64::MAX })
+            }
+            Request::Call { operation: Operation::Prefetch { .. }, .. } => Some(Answer::Done),
+            _ => None,
+        };
+        if if_accepted.is_some() {
             self.offer.make()?;
         }
         self.channel.send(request, None)?;
@@ -74,9 +80,7 @@ impl Connection {
             return Ok(Reply { answer: explain(reply.answer, wait), ..reply });
         }
         self.is_overdue = true;
-        let is_accepted = is_step && !self.offer.take();
-        // For all that this trainer knows, every update is still pending.
-        let answer = if is_accepted { Ok(Answer::Accepted { pending: u64::MAX }) } else { Err(wait.error()) };
+        let answer = if_accepted.filter(|_| !self.offer.take()).ok_or_else(|| wait.error());
         Ok(Reply {
             answer,
             rows: Vec::new(),

@@ -2,7 +2,8 @@
 //!
 //! A trainer puts a token in a counter of the kernel's before it sends a step. The agent takes that at the moment at
 //! which it accepts the step, and a trainer that gives up takes it back. Only one of them can get it, so the trainer
-//! knows the outcome even while the agent is paused.
+//! knows the outcome even while the agent is paused. An announcement goes the same way, since one that counted twice would
+//! change which rows are hot.
 
 use std::io;
 use std::os::fd::OwnedFd;
