@@ -11,8 +11,6 @@ import torch
 from criteo import BadData as BadData
 from torch import Tensor
 
-from embank.workloads import Stream
-
 NUMBERS, FIELDS = criteo.COUNTS, criteo.IDS
 # The shape of a generated sample's ids: fields, and maybe the ids in each field's bag.
 WORKLOADS = {"clicks": (FIELDS,), "longtail": (25, 8)}
@@ -29,6 +27,8 @@ NO_CLICKS = Clicks(torch.zeros(0), torch.zeros(0, NUMBERS), torch.zeros(0, FIELD
 
 def generate(size: int, *, seed: int, rank: int | None, workload: str = "clicks") -> Iterator[Clicks]:
     """Endless batches of a workload, which has no numbers. Rank `None` is held out."""
+    from embank.workloads import Stream  # Only a clone of the repository has it.
+
     stream = Stream(workload, seed=seed, worker=rank)
     numbers = torch.zeros(size, NUMBERS)
     while True:

@@ -4,8 +4,8 @@ A sample is a label, 13 counts and 26 ids. Columns go by their names, such as la
 and by position in text without a header. One table holds all fields, with no vocabulary:
 
     a string in field f, counted from 0, has the id    embank.hash_ids([string], seed=f)
-    a gap has that of the empty string
-    a number n, which only Parquet has, has the id     n ^ (f << 56)
+    a gap, which Hive writes as \\N, has that of the empty string
+    a whole number has that of its digits, whether it is stored as 1007, "1007" or "1007.0"
 
 Text must end with a line break. Without one, its last id may be only the start of one.
 """
@@ -38,7 +38,7 @@ PIECE_BYTES = 16 << 20
 CHUNK = 4096
 _BLANK, _BOM = b" \t,;\r\n", b"\xef\xbb\xbf"
 # Only among the counts. An id such as NA may be a country.
-_WORDS_FOR_A_GAP = pa.array(pyarrow.csv.ConvertOptions().null_values)
+_WORDS_FOR_A_GAP = pa.array([*pyarrow.csv.ConvertOptions().null_values, r"\N"])
 
 
 class BadData(ValueError):
@@ -133,6 +133,16 @@ def decode(chunk: Chunk) -> tuple[NDArray[np.float32], NDArray[np.float64], NDAr
                     raise BadData(f"{chunk.where(number)}: column {at + 1} {why} {value}") from error
             raise
     return columns[0], np.stack(columns[1:-IDS], axis=1), np.stack(columns[-IDS:], axis=1)
+
+
+def respelt_column(chunk: Chunk) -> int | None:
+    """One, from 1, with an id that had another row in release 0.5, which hashed only text, as it stood."""
+    table = _split(chunk) if chunk.delimiter else chunk.records
+    for at in chunk.order[-IDS:]:
+        column = _plain(table.column(at))
+        if column.null_count < len(column) and not _spelling(column).equals(column):
+            return at + 1
+    return None
 
 
 @contextmanager
@@ -314,12 +324,24 @@ def _counts(column: Any) -> NDArray[np.float64]:
 
 
 def _ids(column: Any, field: int) -> NDArray[np.int64]:
+    return embank.hash_ids(_spelling(column), seed=field)
+
+
+def _spelling(column: Any) -> Any:
+    """The one text of each id."""
+    # pandas stores integers with a gap as floats, which round the larger ones.
     if column.type == pa.string():
-        return embank.hash_ids(column, seed=field)
+        if pc.any(pc.ends_with(column, ".0")).as_py():
+            is_float = pc.match_substring_regex(column, r"^-?\d+\.0$")
+            _require_exact(pc.if_else(is_float, column, None).cast("float64"))
+            column = pc.if_else(is_float, pc.utf8_slice_codeunits(column, 0, -2), column)
+        return pc.if_else(pc.equal(column, r"\N"), None, column)
     if pa.types.is_floating(column.type):
-        # pandas stores integers with a gap as floats, which round the larger ones.
-        bits = np.finfo(f"float{column.type.bit_width}").nmant + 1
-        is_exact = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**bits))
-        _require(is_exact, f"stored as an integer, or else be a whole number under 2**{bits}")
-    ids = pc.bit_wise_xor(column.cast("int64", safe=not pa.types.is_integer(column.type)), field << 56)
-    return ids.fill_null(int(embank.hash_ids("", seed=field))).to_numpy()
+        _require_exact(column)
+    return (column if pa.types.is_integer(column.type) else column.cast("int64")).cast("string")
+
+
+def _require_exact(floats: Any) -> None:
+    bits = np.finfo(f"float{floats.type.bit_width}").nmant + 1
+    is_exact = pc.and_(pc.equal(pc.floor(floats), floats), pc.less(pc.abs(floats), 2.0**bits))
+    _require(is_exact, f"stored as an integer, or else be a whole number under 2**{bits}")

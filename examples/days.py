@@ -7,9 +7,13 @@ day is how many samples each rank has had. Another number of ranks deals the res
 A day must appear whole. Write it under a name that begins with a dot or an underscore, and then rename it.
 Days go by their names. One that changes later is refused, since its new samples cannot be told apart.
 A day is read for its checksum when it is opened, and again only if its files' times change, as in a copy.
+
+Before its first step, all of a day's samples are decoded. So a bad line can be mended while nothing is
+trained, and a finished day that has been renamed or packed anew is recognised and passed over.
 """
 
 import json
+import os
 import re
 import sys
 import time
@@ -25,6 +29,7 @@ from typing import Any, NamedTuple
 
 import clicks
 import criteo
+import numpy as np
 from criteo import BadData
 
 POLL_SECONDS = 1
@@ -46,6 +51,16 @@ class Day(NamedTuple):
     files: list[tuple[Path, int]]  # With their sizes.
     stamp: Stamp  # Without its last number.
     settled: float  # From this time on, any write changes its files' times.
+    changed: int  # The last time at which one of its files changed, in nanoseconds.
+
+
+class Finished(NamedTuple):
+    """What is kept of a day. Earlier saves have only the first two."""
+
+    stamp: Stamp
+    path: str
+    changed: int = 0
+    samples: int | None = None  # Their checksum, however they are stored.
 
 
 class Days:
@@ -55,6 +70,7 @@ class Days:
         paths: Files, each of which is a day, and folders, in which each entry is one. Those go by name.
         size: The samples in a batch. A day's last batches may be short, or empty.
         gather: Returns the values that all ranks have given it.
+        accepts_new_ids: Whether a job that release 0.5 began may go on with ids whose rows have moved.
     """
 
     def __init__(
@@ -63,11 +79,14 @@ class Days:
         size: int,
         rank: int = 0,
         gather: Callable[[Any], list[Any]] = lambda it: [it],
+        accepts_new_ids: bool = False,
     ) -> None:
         self.paths, self.size, self.rank, self.gather = paths, size, rank, gather
-        # `done` has each finished day's stamp and path by its name, as JSON, which `prefetch` copies quickly.
+        self.accepts_new_ids = accepts_new_ids
+        # `done` has each `Finished` day by its name, as JSON, which `prefetch` copies quickly.
         # `deals` has, for each number of ranks that the day has had, that and the samples that each took.
         self.place: dict[str, Any] = {"done": "{}", "day": None, "stamp": [], "batch": 0, "deals": []}
+        self.place |= {"samples": None, "has_new_ids": True}
         self._batches: Iterator[clicks.Clicks] = iter(())
 
     def state_dict(self) -> dict[str, Any]:
@@ -75,7 +94,7 @@ class Days:
         return self.place
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.place, self._batches = dict(state), iter(())
+        self.place, self._batches = {"samples": None, "has_new_ids": False} | state, iter(())
 
     def __iter__(self) -> Iterator[clicks.Clicks]:
         return self._batches
@@ -91,13 +110,20 @@ class Days:
 
     def open_next(self, may_wait: Callable[[], bool] | None = None) -> bool:
         """Opens the unfinished day, or else the first that is new. Returns whether there was one."""
-        while not (found := self._look()):
-            if may_wait is None and self.place["done"] == "{}":
+        while True:
+            if found := self._look():
+                if self._open(*found):
+                    return True
+            elif may_wait is None and self.place["done"] == "{}":
                 raise BadData(f"{self.paths[0]} is empty: it has no days")
-            if may_wait is None or not may_wait():
+            elif may_wait is None or not may_wait():
                 return False
-            time.sleep(POLL_SECONDS)
-        (day, pieces), ranks = found, len(self.gather(None))
+            else:
+                time.sleep(POLL_SECONDS)
+
+    def _open(self, day: Day, pieces: Sequence[criteo.Piece]) -> bool:
+        """Returns False for a day that was trained on under another name."""
+        ranks = len(self.gather(None))
         name, path, known = day.name, day.path, self.place["stamp"] if day.name == self.place["day"] else []
         stamp = known if known[:3] == day.stamp else self._read_stamp(day)
         if known and not _is_same(stamp, known):
@@ -106,6 +132,19 @@ class Days:
         counts = [counted[at % ranks][at // ranks] for at in range(len(pieces))]
         if not sum(counts):
             raise BadData(f"{path} is empty: it has no samples")
+        if not known or self.place["samples"] is None:
+            self.place["samples"] = self._check(pieces, counts, ranks)
+        finished = Finished(stamp, str(path), day.changed, self.place["samples"])
+        # To name a file twice is to ask for it twice.
+        if not known and path not in map(Path.absolute, self.paths):
+            twins = (other for other, it in self._done().items() if it.samples == finished.samples)
+            if twin := next(twins, None):
+                if not self.rank:
+                    print(
+                        f"warning: {path} is passed over, since it has the samples of {twin}", file=sys.stderr
+                    )
+                self._finish(name, finished)
+                return False
 
         deals = self.place["deals"] if name == self.place["day"] else []
         *earlier, (_, taken) = deals if deals and deals[-1][0] == ranks else [*deals, (ranks, 0)]
@@ -127,20 +166,38 @@ class Days:
             now = day if self.rank else _day(name, path)
             if now.stamp != day.stamp and not _is_same([*now.stamp, _checksum(now)], stamp):
                 raise _has_changed(path)
-            done = json.loads(self.place["done"]) | {name: (stamp, str(path))}
-            self.place |= {"done": json.dumps(done), "day": None, "deals": []}
+            self._finish(name, finished)
 
         self._batches = rest()
         return True
 
+    def _check(self, pieces: Sequence[criteo.Piece], counts: Sequence[int], ranks: int) -> int:
+        """Decodes all samples, and returns their checksum."""
+        self.place["has_new_ids"] |= self.accepts_new_ids
+
+        def check(chunk: criteo.Chunk) -> int:
+            checksum = _checksum_of_samples(*criteo.decode(chunk))
+            if not self.place["has_new_ids"] and (column := criteo.respelt_column(chunk)):
+                raise _has_new_ids(chunk.piece.path, column)
+            return checksum
+
+        share = _deal([range(sum(counts))], ranks)[self.rank]
+        return sum(self._on_all(lambda: sum(map(check, _chunks(pieces, counts, share))))) % 2**64
+
+    def _done(self) -> dict[str, Finished]:
+        return {name: Finished(*it) for name, it in json.loads(self.place["done"]).items()}
+
+    def _finish(self, name: str, day: Finished) -> None:
+        self.place |= {"done": json.dumps(self._done() | {name: day}), "day": None, "deals": []}
+
     def _look(self) -> tuple[Day, list[criteo.Piece]] | None:
         """Checks the finished days, and finds the next."""
         touched, found = self._on_all(lambda: None if self.rank else self._find_next())[0]
-        done = json.loads(self.place["done"]) if touched else {}
+        done = self._done() if touched else {}
         for day in touched:
-            if not _is_same(stamp := self._read_stamp(day), done[day.name][0]):
+            if not _is_same(stamp := self._read_stamp(day), done[day.name].stamp):
                 raise _is_another(day.path)
-            done[day.name] = stamp, str(day.path)
+            done[day.name] = done[day.name]._replace(stamp=stamp, path=str(day.path), changed=day.changed)
             self.place["done"] = json.dumps(done)
         if not found or found[0].name != self.place["day"]:
             self.place["day"] = None
@@ -148,11 +205,11 @@ class Days:
 
     def _find_next(self) -> tuple[list[Day], tuple[Day, list[criteo.Piece]] | None]:
         """First come the finished days that have to be read again."""
-        days, seen, done = dict[str, Path](), Counter[str](), json.loads(self.place["done"])
+        days, seen, done = dict[str, Path](), Counter[str](), self._done()
         for path in (it for given in self.paths for it in (_entries(given) if given.is_dir() else [given])):
             days[f"{path.name}#{seen[path.name]}" if seen[path.name] else path.name] = path
             seen[path.name] += 1
-        touched = [day for it in days if it in done and (day := _if_touched(it, days[it], *done[it]))]
+        touched = [day for it in days if it in done and (day := _if_touched(it, days[it], done[it]))]
         if (name := self.place["day"]) not in days:
             if name:
                 print(f"warning: the rest of {name} is not trained on, since it has gone", file=sys.stderr)
@@ -181,12 +238,12 @@ class Days:
         return results
 
 
-def _if_touched(name: str, path: Path, stamp: Stamp, earlier_path: str) -> Day | None:
-    """A finished day may have been moved, or be a folder that is being deleted."""
+def _if_touched(name: str, path: Path, then: Finished) -> Day | None:
+    """A finished day may have been moved, or be a folder that is being deleted, and so has no newer file."""
     with suppress(FileNotFoundError):
         day = _day(name, path)
-        is_going = day.stamp[0] < stamp[0] and day.path == Path(earlier_path) and path.is_dir()
-        if not (is_going or day.stamp == stamp[:3]):
+        has_shrunk = day.stamp[0] < then.stamp[0] and day.path == Path(then.path) and path.is_dir()
+        if not ((has_shrunk and day.changed <= then.changed) or day.stamp == then.stamp[:3]):
             return day
     return None
 
@@ -196,7 +253,18 @@ def _is_same(now: Stamp, then: Stamp) -> bool:
 
 
 def _has_changed(day: Path) -> BadData:
-    return BadData(f"{day} has changed since training on it began. To train on all of it, rename it")
+    return BadData(
+        f"{day} has changed since training on it began. Put it back as it was, and give new samples a day "
+        "of their own. Or take it away, to leave the rest of it out"
+    )
+
+
+def _has_new_ids(file: Path, column: int) -> BadData:
+    return BadData(
+        f"{file}: column {column} has numbers or gaps whose rows are not those that they had under release "
+        "0.5, which began this job. Train anew with another --table and --checkpoints, or pass "
+        "--accept-new-ids to go on without what those ids have learnt"
+    )
 
 
 def _is_another(day: Path) -> BadData:
@@ -207,9 +275,16 @@ def _is_another(day: Path) -> BadData:
 
 
 def _entries(folder: Path) -> list[Path]:
-    """In the order of their names, with day_2 before day_10."""
+    """In the order of their names, with day_2 before day_10. A link to one of them is left out."""
     visible = [it for it in folder.iterdir() if not it.name.startswith((".", "_"))]
+    names = {folder.resolve() / it.name for it in visible}
+    visible = [it for it in visible if not (it.is_symlink() and _leads_into(it, names))]
     return sorted(visible, key=lambda it: (re.sub(r"\d+", lambda at: at[0].zfill(20), it.name), it.name))
+
+
+def _leads_into(link: Path, entries: set[Path]) -> bool:
+    target = Path(os.path.normpath(link.parent.resolve() / link.readlink()))
+    return not entries.isdisjoint([target, *target.parents, link.resolve(), *link.resolve().parents])
 
 
 def _files(day: Path) -> list[Path]:
@@ -224,7 +299,17 @@ def _day(name: str, path: Path) -> Day:
     # Some file systems count whole seconds, and the others the kernel's ticks.
     settled = max((it.st_ctime + (0.02 if it.st_ctime % 1 else 2) for it in found.values()), default=0)
     files = [(file, it.st_size) for file, it in found.items()]
-    return Day(name, path.absolute(), files, [sum(it for _, it in files), ends, times], settled)
+    changed = max((it.st_ctime_ns for it in found.values()), default=0)
+    return Day(name, path.absolute(), files, [sum(it for _, it in files), ends, times], settled, changed)
+
+
+def _checksum_of_samples(labels: np.ndarray, counts: np.ndarray, ids: np.ndarray) -> int:
+    """A sum, which is the same for any order of the samples and any number of ranks."""
+    hashes = labels.astype(np.uint64)
+    for column in *counts.view(np.uint64).T, *ids.view(np.uint64).T:
+        hashes = (hashes + column + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+        hashes ^= hashes >> np.uint64(32)
+    return int(hashes.sum())
 
 
 def _checksum(day: Day, rank: int = 0, ranks: int = 1) -> int:

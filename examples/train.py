@@ -14,6 +14,7 @@ To train on each day's files as they come, and hand each day's model to scorers,
 
 import argparse
 import dataclasses
+import importlib.util
 import inspect
 import json
 import math
@@ -51,6 +52,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--data", type=Path, nargs="+", help="days of Criteo's TSV, CSV or Parquet, or folders of days")
     # Off by default, since the job then never ends by itself. Journal: journal/design/daily-training.md.
     add("--follow", action="store_true", help="wait for new days in those folders")
+    add("--accept-new-ids", action="store_true", help="go on with a job of 0.5, though some ids' rows move")
     add("--publish", metavar="URL", help="add a version there after each day, and at the end")
     add("--publish-every", type=int, metavar="STEPS", help="and in between")
     add("--publish-dtype", choices=["f32", "f16", "int8"], default="int8")
@@ -98,6 +100,8 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--host-timeout", type=float, help="and for a silent host (default: the same)")
     add("--report", type=Path, help="write the scores and the counts of every rank and host here, as JSON")
     options = parser.parse_args(arguments)
+    if not options.data and not importlib.util.find_spec("embank_bench"):
+        parser.error("pass --data. Generated clicks need `make setup` in a clone of the repository")
     if options.data and has_bags(options):
         parser.error("--workload is for generated data, and cannot go with --data")
     if re.match(r"\w+:/", str(options.checkpoints)):
@@ -127,12 +131,17 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         )
         parallel = distribute(options, model)
 
-        days = Days(options.data, options.batch, dist.get_rank(), gather) if options.data else None
+        days = None
+        if options.data:
+            days = Days(options.data, options.batch, dist.get_rank(), gather, options.accept_new_ids)
         state: dict[str, Any] = {"model": model, "dense": dense, "sparse": sparse}
         inputs = {embedding: lambda batch: batch.ids}
         if days:  # Its place goes into every save.
             state["days"] = embank.torch.prefetch(days, inputs, depth=options.prefetch)
         step = resume(options, state)
+        for optimizer, lr in (dense, options.dense_lr), (sparse, options.lr):  # A save has its own rates.
+            for group in optimizer.param_groups:
+                group["lr"] = lr
         progress = Progress(options, step, device)
         jobs: dict[
             embank.Job, embank.JobStats

@@ -87,7 +87,7 @@ def assert_reads_the_cells(path, as_text=False):
     assert batch.numbers.double().expm1().round().long().equal(counts)
 
     def id_of(field, cell):
-        return hash_ids(cell and f"{cell:08x}", field) if as_text or cell is None else field << 56 | cell
+        return hash_ids(cell and format(cell, "08x" if as_text else "d"), field)
 
     assert batch.ids.tolist() == [[id_of(*it) for it in enumerate(row[14:])] for row in CELLS]
 
@@ -121,6 +121,18 @@ def cases(name, **values):
 )
 def test_an_id_is_the_same_whatever_type_parquet_stores_it_in(tmp_path, ids):
     assert_reads_the_cells(parquet(tmp_path, ids))
+
+
+@pytest.mark.parametrize(("form", "gap"), [("{}", ""), ("{}.0", ""), ("{}", r"\N")])
+def test_and_however_text_spells_it(tmp_path, form, gap):
+    lines = ("\t".join(gap if it is None else form.format(it) for it in row) + "\n" for row in CELLS)
+    (path := tmp_path / "day.tsv").write_text("".join(lines))
+    assert_reads_the_cells(path)
+
+
+def test_an_id_that_pandas_has_rounded_is_refused_in_text_too(tmp_path):
+    with pytest.raises(clicks.BadData, match="column 40 must be stored as an integer"):
+        list(clicks.read([write(tmp_path / "day.tsv", [[*record(1)[:-1], float(2**53)]])], 5))
 
 
 @cases(

@@ -1,5 +1,6 @@
 """The example's loader of daily files."""
 
+import gzip
 import json
 import os
 import shutil
@@ -30,7 +31,7 @@ def folder(tmp_path, monkeypatch):
     return tmp_path
 
 
-def run(folder, ranks, size, place=None, steps=None):
+def run(folder, ranks, size, place=None, steps=None, **options):
     """Returns the samples of each step and rank, and the place after them."""
     meeting, offers = threading.Barrier(ranks, timeout=60), [None] * ranks
 
@@ -46,7 +47,7 @@ def run(folder, ranks, size, place=None, steps=None):
             while days.open_next():
                 yield from days
 
-        days = Days([folder], size, rank, gather)
+        days = Days([folder], size, rank, gather, **options)
         if place:
             days.load_state_dict(deepcopy(place))
         seen = [it.numbers[:, 0].double().expm1().round().long().tolist() for it in islice(batches(), steps)]
@@ -87,7 +88,9 @@ def test_a_restart_gives_the_batches_of_a_calm_run(folder):
     assert first + run(folder, 3, 4, place)[0] == run(folder, 3, 4)[0]
 
 
-def test_the_ranks_together_read_plain_text_twice_and_parquet_about_once(tmp_path, monkeypatch):
+def test_the_ranks_together_read_plain_text_thrice_and_parquet_about_twice(tmp_path, monkeypatch):
+    """To count the samples, which Parquet does not need, to check them and to train."""
+
     def counting(read, counts):
         return lambda *args, **options: (counts.append(it) or it for it in read(*args, **options))
 
@@ -97,10 +100,10 @@ def test_the_ranks_together_read_plain_text_twice_and_parquet_about_once(tmp_pat
     monkeypatch.setattr(
         criteo.pq.ParquetFile, "iter_batches", counting(criteo.pq.ParquetFile.iter_batches, batches)
     )
-    for name in "day.tsv", "day.parquet":
-        write(tmp_path / name, map(record, range(2000)))
+    for name, first in ("day.tsv", 0), ("day.parquet", 2000):
+        write(tmp_path / name, map(record, range(first, first + 2000)))
     assert len(flat(run(tmp_path, 10, 50)[0])) == 4000
-    assert 4000 <= len(lines) < 4600 and 2000 <= sum(map(len, batches)) < 2200
+    assert 6000 <= len(lines) < 6900 and 4000 <= sum(map(len, batches)) < 4400
 
 
 def test_a_bad_line_of_a_later_piece_is_named_on_every_rank_that_has_yet_to_start(folder):
@@ -254,3 +257,59 @@ def test_a_day_that_was_cut_in_its_last_cell_is_refused_before_its_first_step(fo
     day.write_bytes(day.read_bytes()[:-4])
     with pytest.raises(criteo.BadData, match=r"day_0\.tsv does not end with a line break"):
         run(folder, ranks, 4, steps=1)
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_a_bad_line_at_the_end_of_a_day_is_refused_before_its_first_step(folder, ranks):
+    records = [record(it) for it in range(300, 360)]
+    records[-1][0] = 7
+    write(folder / "day_0.tsv", records)
+    with pytest.raises(criteo.BadData, match=r"day_0\.tsv:60: column 1"):
+        run(folder, ranks, 4, steps=1)
+
+
+def test_a_finished_folder_that_is_rewritten_smaller_is_refused(folder):
+    _, place = run(folder, 1, 8)
+    for file in (folder / "day_10").iterdir():
+        file.unlink()
+    write(folder / "day_10/compacted.gz", map(record, range(150, 240)))
+    with pytest.raises(criteo.BadData, match="is not the day of that name"):
+        run(folder, 2, 8, place)
+
+
+def test_a_finished_day_is_not_trained_again_under_another_name(folder, capsys):
+    _, place = run(folder, 1, 8)
+    (folder / "day_2.tsv.gz").write_bytes(gzip.compress((folder / "day_2.tsv").read_bytes()))
+    (folder / "day_2.tsv").unlink()
+    (folder / "day_10").rename(folder / "day_10.done")
+    write(folder / "day_11.tsv", map(record, range(300, 305)))
+    assert sorted(flat(run(folder, 3, 8, place)[0])) == [*range(300, 305)]
+    assert "has the samples of day_2.tsv" in capsys.readouterr().err
+
+
+def test_a_link_to_the_latest_day_is_no_day(folder):
+    (link := folder / "_latest").symlink_to("day_10")
+    link.replace(folder / "latest")
+    steps, place = run(folder, 1, 8)
+    write(folder / "day_11.tsv", map(record, [230]))
+    link.symlink_to(folder / "day_11.tsv")
+    link.replace(folder / "latest")
+    (folder / "day_12.tsv").symlink_to("_day_3.tsv")
+    assert flat(steps + run(folder, 1, 8, place)[0]) == [*range(231), 900]
+
+
+@pytest.mark.parametrize(("name", "cell"), [("1.tsv", "7.0"), ("1.tsv", r"\N"), ("1.parquet", 7)])
+def test_a_job_of_release_0_5_is_refused_a_day_whose_ids_have_moved(tmp_path, name, cell):
+    if isinstance(cell, str):
+        (tmp_path / name).write_text("\t".join(["1"] * 39 + [cell]) + "\n")
+    else:
+        criteo.pq.write_table(
+            criteo.pa.table({str(it): [1 if it < 39 else cell] for it in range(40)}), tmp_path / name
+        )
+    (tmp_path / "0.tsv").write_text("\t".join(["0"] * 40) + "\n")
+    earlier = {"done": "{}", "day": None, "stamp": [], "batch": 0, "deals": []}
+    _, place = run(tmp_path, 1, 8, earlier, steps=1)
+    with pytest.raises(criteo.BadData, match="--accept-new-ids"):
+        run(tmp_path, 1, 8, place)
+    steps, place = run(tmp_path, 1, 8, place, accepts_new_ids=True)
+    assert flat(steps) == [1] and place["has_new_ids"]

@@ -91,6 +91,23 @@ def test_training_on_files(cluster, tmp_path):
     assert "Traceback" not in done.stderr
 
 
+def test_files_need_no_development_package_and_a_restart_takes_new_rates(cluster, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("import sys; sys.modules['embank_bench'] = None")
+    data = write(tmp_path / "day.tsv", map(record, range(20)))
+    arguments = [cluster.address, "--data", data, "--checkpoints", tmp_path / "run", "--batch", 10]
+    path = os.pathsep.join([str(tmp_path), os.environ.get("PYTHONPATH", "")])
+    done = run("train.py", *arguments, "--on-restart", "roll back", "--steps", 1, PYTHONPATH=path)
+    assert done.returncode == 0, done.stderr
+    with embank.connect(cluster.address) as client:
+        unseen = embank.hash_ids([f"{it:08x}" for it in range(10, 20)], seed=0)
+        before = client.table("clicks").read(unseen)[0]
+    assert run("train.py", *arguments, "--on-restart", "roll back", "--lr", 0.001).returncode == 0
+    with embank.connect(cluster.address) as client:
+        # Under row-wise Adagrad, the root mean square of a row's first step is the rate.
+        steps = client.table("clicks").read(unseen)[0] - before
+        assert np.sqrt(np.square(steps).mean(1)) == pytest.approx(0.001, rel=0.1)
+
+
 def test_training_on_files_goes_on_from_its_place_with_another_number_of_ranks(cluster, tmp_path):
     data = write(tmp_path / "day.tsv", map(record, range(100)))
     arguments = [
