@@ -9,7 +9,7 @@ class Authority:
     """A certificate authority whose files lie in `folder`."""
 
     def __init__(self, folder: Path) -> None:
-        folder.mkdir()
+        folder.mkdir(parents=True)
         self._issuer = trustme.CA()
         self.certificate = folder / "ca.pem"
         self._issuer.cert_pem.write_to_path(self.certificate)

@@ -21,11 +21,11 @@ def replace_file(file: Path, text: str) -> None:
 
 
 class Shared(Cluster):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, **more_files: Path) -> None:
         authority, self.root = Authority(folder / "authority"), folder / "saves"
         (certificate, key), secrets = authority.issue("node"), folder / "secrets"
         self.files = {"TOKEN_FILE": secrets, "TLS_CA": authority.certificate, "TLS_CERT": certificate}
-        self.files["TLS_KEY"] = key
+        self.files |= {"TLS_KEY": key, **more_files}
         secrets.write_text(OPERATOR)
         self.root.mkdir()
         env = {f"EMBANK_{name}": str(it) for name, it in self.files.items()}

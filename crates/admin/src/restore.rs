@@ -157,6 +157,7 @@ impl Transfers {
         let is_direct = !options.relay && self.is_direct(location)?;
         let Selection { mut checkpoints, mut left_out } = options.select(location)?;
         checkpoints.iter().try_for_each(|it| it.check_present(location))?;
+        self.revoke_again(location, &checkpoints)?;
         let (before, mut saved_floats) = (self.catalog()?, BTreeMap::new());
         if let Some(warm_start) = options.warm_start {
             for checkpoint in &mut checkpoints {

@@ -488,6 +488,7 @@ impl Save<'_> {
             tables,
             shards,
             is_partial: false,
+            revocations: self.transfers.revocations()?,
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
             true => error.reword_file_error(|why| {

@@ -1,12 +1,14 @@
 //! An operator's calls about namespaces and teams' tokens.
 
+use embank_checkpoint::Location;
+use embank_checkpoint::manifest::Checkpoint;
 use embank_rows::TableId;
-use embank_wire::control::{Call, Footprint, ServerAnswer, ServerCall};
-use embank_wire::{Namespace, TableInfo, TokenId};
+use embank_wire::control::{Answer, Call, Footprint, ServerAnswer, ServerCall};
+use embank_wire::{Namespace, Revocations, TableInfo, TokenId};
 
 use crate::catalog::{change_catalog, with_outcome};
 use crate::transfers::unexpected;
-use crate::{Error, Operator, Result};
+use crate::{Error, Operator, Result, Transfers};
 
 impl Operator {
     /// Deletes all tables of the operator's namespace and of those below it, in one change, and returns what they were.
@@ -49,5 +51,30 @@ impl Operator {
     /// Has all nodes refuse a signed token, and end its connections. It fails while a shard may not have heard.
     pub fn revoke(&self, token: TokenId) -> Result<()> {
         self.control.call(Call::Revoke { token }).map(drop)
+    }
+}
+
+impl Transfers {
+    pub(crate) fn revocations(&self) -> Result<Revocations> {
+        match self.control.call(Call::Revocations)? {
+            Answer::Revocations(revocations) => Ok(revocations),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Before their rows come, revokes the tokens that the clusters of the `restored` checkpoints had revoked, and those of
+    /// the `location`'s latest. That one may be damaged, which is a reason to restore another.
+    pub(crate) fn revoke_again(&self, location: &Location, restored: &[Checkpoint]) -> Result<()> {
+        let latest = Checkpoint::load(location, None).inspect_err(|why| {
+            tracing::warn!("revoke again any token that only the latest checkpoint lists: {why}")
+        });
+        let all = latest.iter().chain(restored);
+        for Checkpoint { revocations, .. } in all.filter(|it| !it.revocations.is_empty()) {
+            let known = self.revocations()?.revoked;
+            if !revocations.revoked.iter().all(|it| known.contains(it)) {
+                self.control.call(Call::RevokeAgain(revocations.clone()))?;
+            }
+        }
+        Ok(())
     }
 }

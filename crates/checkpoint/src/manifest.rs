@@ -66,6 +66,9 @@ pub struct Checkpoint {
     /// Whether it says nothing of the tables that it lacks: it has only one job's, or some were closed.
     #[serde(rename = "is_of_job", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,
+    /// The teams' tokens that its cluster had revoked.
+    #[serde(default, skip_serializing_if = "embank_wire::Revocations::is_empty")]
+    pub revocations: embank_wire::Revocations,
 }
 
 /// A table in a checkpoint.
@@ -565,6 +568,7 @@ mod tests {
         };
         Checkpoint {
             is_partial: false,
+            revocations: Default::default(),
             id: 1,
             created: 0,
             cluster: ClusterId(1),

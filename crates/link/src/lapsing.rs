@@ -1,4 +1,4 @@
-//! Ends a connection whose token has expired, was revoked, or has left the node's files.
+//! Ends a connection whose token has expired, was revoked, or is good for less in the node's files.
 //!
 //! Its reads fail, so whoever serves it cleans up just as if the caller had hung up.
 

@@ -3,6 +3,7 @@
 //! A file may have several tokens, one on each line. The process accepts all of them, and shows the first. So a token is
 //! changed by adding the new one everywhere, then putting it first, and then removing the old one.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -42,12 +43,32 @@ pub(crate) struct Source {
     pub args: SecurityArgs,
     secrets: Mutex<Arc<Secrets>>,
     /// When the files were last read, and what was wrong with them. It is locked while they are.
-    last_reload: Arc<tokio::sync::Mutex<(Option<Instant>, Option<String>)>>,
+    last_reload: Arc<tokio::sync::Mutex<(Option<Instant>, Vec<String>)>>,
     /// What a new certificate has to name.
     pub advertised: OnceLock<String>,
-    /// The revoked tokens. It is `None` until the node has a map.
-    pub revoked: Mutex<Option<Vec<TokenId>>>,
+    pub revoked: Mutex<Revoked>,
 }
+
+/// The teams' tokens that any map has called revoked. An old map takes none back.
+#[derive(Default)]
+pub(crate) struct Revoked {
+    pub ids: BTreeSet<TokenId>,
+    /// Whether one of those maps was known to be the newest.
+    pub is_complete: bool,
+}
+
+/// What is read, and can fail, by itself.
+#[derive(Clone, Copy)]
+enum Part {
+    OwnTokens,
+    WorkersTokens,
+    ReadersTokens,
+    Certificate,
+    Authority,
+}
+
+const PARTS: [Part; 5] =
+    [Part::OwnTokens, Part::WorkersTokens, Part::ReadersTokens, Part::Certificate, Part::Authority];
 
 impl Secrets {
     pub fn load(args: &SecurityArgs) -> Result<Self, Error> {
@@ -57,7 +78,7 @@ impl Secrets {
             readers: from_environment(args.reader_token_file.as_deref(), "EMBANK_READER_TOKEN")?,
             ..Self::default()
         };
-        unread.with_files(args, |_| true)
+        PARTS.into_iter().try_fold(unread, |secrets, part| secrets.with_part(part, args, |_| true))
     }
 
     /// What one of the plain tokens is good for. Without any, everybody is an operator.
@@ -86,27 +107,39 @@ impl Secrets {
         Err(Error::Settings(why.into()))
     }
 
-    fn with_files(mut self, args: &SecurityArgs, may_read: fn(&Path) -> bool) -> Result<Self, Error> {
+    fn with_part(
+        mut self,
+        part: Part,
+        args: &SecurityArgs,
+        may_read: fn(&Path) -> bool,
+    ) -> Result<Self, Error> {
         let file = |path: &Option<PathBuf>| path.clone().filter(|it| may_read(it));
-        for (tokens, path) in [
-            (&mut self.own, &args.token_file),
-            (&mut self.workers, &args.worker_token_file),
-            (&mut self.readers, &args.reader_token_file),
-        ] {
-            let Some(path) = file(path) else { continue };
-            let name = path.display().to_string();
-            let text = std::fs::read_to_string(&path)
-                .map_err(|error| Error::Settings(format!("cannot read {name}: {error}")))?;
-            *tokens = parse_tokens(&text, &name)?;
-        }
-        if let Some((cert, key)) = file(&args.tls_cert).zip(file(&args.tls_key)) {
-            (self.tls_server, self.certificate) = Some(tls::server_config(&cert, &key)?).unzip();
-        }
-        if let Some(authority) = file(&args.tls_ca) {
-            self.tls_client = Some(tls::client_config(&authority)?);
+        match part {
+            Part::OwnTokens => read_tokens(file(&args.token_file), &mut self.own)?,
+            Part::WorkersTokens => read_tokens(file(&args.worker_token_file), &mut self.workers)?,
+            Part::ReadersTokens => read_tokens(file(&args.reader_token_file), &mut self.readers)?,
+            Part::Certificate => {
+                if let Some((cert, key)) = file(&args.tls_cert).zip(file(&args.tls_key)) {
+                    (self.tls_server, self.certificate) = Some(tls::server_config(&cert, &key)?).unzip();
+                }
+            }
+            Part::Authority => {
+                if let Some(authority) = file(&args.tls_ca) {
+                    self.tls_client = Some(tls::client_config(&authority)?);
+                }
+            }
         }
         Ok(self)
     }
+}
+
+fn read_tokens(file: Option<PathBuf>, tokens: &mut Vec<Secret>) -> Result<(), Error> {
+    let Some(path) = file else { return Ok(()) };
+    let name = path.display().to_string();
+    let text = std::fs::read_to_string(&path)
+        .map_err(|error| Error::Settings(format!("cannot read {name}: {error}")))?;
+    *tokens = parse_tokens(&text, &name)?;
+    Ok(())
 }
 
 impl Source {
@@ -114,7 +147,7 @@ impl Source {
         // A trainer may change its working folder.
         args.files().for_each(|path| *path = std::path::absolute(&path).unwrap_or(path.clone()));
         let last_reload = args.files().next().map(|_| Instant::now());
-        let (secrets, last_reload) = (Mutex::new(secrets.into()), Arc::new((last_reload, None).into()));
+        let (secrets, last_reload) = (Mutex::new(secrets.into()), Arc::new((last_reload, Vec::new()).into()));
         Arc::new(Self { args, secrets, last_reload, ..Self::default() })
     }
 
@@ -122,33 +155,48 @@ impl Source {
         self.secrets.lock().clone()
     }
 
-    /// The secrets, as the files had them a moment ago. While those cannot be used, the last sound ones hold.
+    /// The secrets, as the files had them a moment ago. While a file cannot be used, what it last had holds.
     pub async fn fresh_secrets(self: &Arc<Self>) -> Arc<Secrets> {
         if let Ok(mut last) = self.last_reload.clone().try_lock_owned()
             && last.0.is_some_and(|at| at.elapsed() >= RELOAD_INTERVAL)
         {
             let source = self.clone();
             let reloading = tokio::task::spawn_blocking(move || {
-                let trouble = source.reload().err().map(|why| why.to_string());
-                if let Some(why) = trouble.as_ref().filter(|_| trouble != last.1) {
-                    tracing::warn!(why, "keeping the earlier tokens and certificates");
+                let troubles = source.reload();
+                for why in troubles.iter().filter(|it| !last.1.contains(it)) {
+                    tracing::warn!(why, "keeping the earlier tokens or certificates of one file");
                 }
-                *last = (Some(Instant::now()), trouble);
+                *last = (Some(Instant::now()), troubles);
             });
             let _ = tokio::time::timeout(RELOAD_TIMEOUT, reloading).await;
         }
         self.secrets()
     }
 
-    fn reload(&self) -> Result<(), Error> {
-        // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
-        let secrets = Secrets::clone(&self.secrets()).with_files(&self.args, Path::is_file)?;
-        secrets.check_tokens()?;
-        if let Some((certificate, address)) = secrets.certificate.as_ref().zip(self.advertised.get()) {
-            tls::check_name(certificate, address)?;
-        }
+    /// Takes each file that is sound, and returns what is wrong with the others.
+    fn reload(&self) -> Vec<String> {
+        let check_name = |secrets: &Secrets| match secrets.certificate.as_ref().zip(self.advertised.get()) {
+            Some((certificate, address)) => tls::check_name(certificate, address),
+            None => Ok(()),
+        };
+        let read_each = |check_tokens: fn(&Secrets) -> Result<(), Error>| {
+            let (mut secrets, mut troubles) = (Secrets::clone(&self.secrets()), Vec::new());
+            for part in PARTS {
+                // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
+                let next = secrets.clone().with_part(part, &self.args, Path::is_file);
+                match next.and_then(|it| check_name(&it).and(check_tokens(&it)).map(|()| it)) {
+                    Ok(next) => secrets = next,
+                    Err(why) => troubles.push(why.to_string()),
+                }
+            }
+            (secrets, troubles)
+        };
+        // Tokens that have changed places clash until both files are read.
+        let (secrets, troubles) = Some(read_each(|_| Ok(())))
+            .filter(|(secrets, _)| secrets.check_tokens().is_ok())
+            .unwrap_or_else(|| read_each(Secrets::check_tokens));
         *self.secrets.lock() = secrets.into();
-        Ok(())
+        troubles
     }
 }
 

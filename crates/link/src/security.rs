@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_wire::{Access, Denial, Grant, Hello, Message, Namespace, Permit, Reach, Secret, TokenId};
+use embank_wire::{
+    Access, Denial, Grant, Hello, Message, Namespace, Permit, Reach, Revocations, Secret, TokenId,
+};
 
 use crate::secrets::{MAX_TOKEN_BYTES, Secrets, Source, parse_tokens};
 use crate::{Error, tls, tokens};
@@ -157,9 +159,27 @@ impl Security {
             .ok_or_else(|| Error::Settings("the token would be too long: name fewer namespaces".into()))
     }
 
-    /// Takes the map's list. A node admits no signed token before it has had one.
-    pub fn set_revoked(&self, revoked: impl IntoIterator<Item = TokenId>) {
-        *self.source.revoked.lock() = Some(revoked.into_iter().collect());
+    /// Refuses the tokens on a map's list from now on.
+    pub fn add_revoked(&self, revoked: impl IntoIterator<Item = TokenId>) {
+        self.source.revoked.lock().ids.extend(revoked);
+    }
+
+    /// Says that [`Self::add_revoked`] has had the newest map's list. Until then a node admits no signed token.
+    pub fn know_all_revoked(&self) {
+        self.source.revoked.lock().is_complete = true;
+    }
+
+    /// The `revoked` tokens, with a proof for every cluster that has one of this node's signers.
+    pub fn sign_revocations(&self, revoked: Vec<TokenId>) -> Revocations {
+        let secrets = self.source.secrets();
+        let signers = secrets.own.iter().filter(|_| !revoked.is_empty());
+        Revocations { proofs: signers.map(|it| tokens::prove_revoked(&revoked, it)).collect(), revoked }
+    }
+
+    /// Whether one of this node's signers has vouched for the list. If none has, the node takes none of its tokens either.
+    pub fn has_signed(&self, Revocations { revoked, proofs }: &Revocations) -> bool {
+        let is_proved = |signer| proofs.iter().any(|proof| tokens::is_proof(proof, revoked, signer));
+        self.source.secrets().own.iter().any(is_proved)
     }
 
     /// Refuses a certificate, now or later, that those who dial this node at `address` would refuse for its names.
@@ -206,10 +226,10 @@ impl Security {
                     secrets.own.iter().find_map(|it| tokens::verify(token, it)).ok_or_else(|| deny(wrong))?;
                 match &*self.source.revoked.lock() {
                     _ if grant.id.expires <= tokens::unix_seconds() => return Err(deny(expired)),
-                    Some(ids) if ids.contains(&grant.id) => return Err(deny(revoked)),
-                    Some(_) => Permit::granted(grant, namespace.clone()),
-                    // The caller dials again, by when the map may have come.
-                    None => return Err(Error::Closed),
+                    known if known.ids.contains(&grant.id) => return Err(deny(revoked)),
+                    known if known.is_complete => Permit::granted(grant, namespace.clone()),
+                    // The caller dials again, by when the newest map may have come.
+                    _ => return Err(Error::Closed),
                 }
             }
         };
@@ -220,20 +240,22 @@ impl Security {
         }
     }
 
-    /// Ends once a caller who has said `hello` would no longer be admitted, if that can ever be so.
+    /// Ends once a caller who has said `hello` would no longer get its `permit`, if that can ever be so.
     pub(crate) fn lapse_of(
         &self,
         hello: Hello,
         permit: &Permit,
     ) -> Option<impl Future<Output = Error> + use<>> {
-        let (security, mut args) = (self.clone(), self.source.args.clone());
+        let (security, mut args, access) = (self.clone(), self.source.args.clone(), permit.access);
         let can_lapse = permit.grant.is_some() || args.files().next().is_some();
         can_lapse.then_some(async move {
             loop {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
                 security.source.fresh_secrets().await;
-                if let Err(why) = security.authenticate(&hello) {
-                    return why;
+                match security.authenticate(&hello) {
+                    Ok(now) if now.access >= access => {}
+                    Ok(_) => return Error::Denied("the token is now good for less".into()),
+                    Err(why) => return why,
                 }
             }
         })

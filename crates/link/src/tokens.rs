@@ -4,12 +4,13 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use embank_wire::{Grant, Namespace, Secret};
+use embank_wire::{Grant, Namespace, Secret, TokenId};
 use jsonwebtoken::crypto::{CryptoProvider, JwtSigner, JwtVerifier, KeyUtils};
 use jsonwebtoken::signature::{self, Signer, Verifier};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +47,18 @@ pub(crate) fn verify(token: &Secret, signer: &Secret) -> Option<Grant> {
     validation.validate_exp = false;
     let key = DecodingKey::from_secret(&key_of(signer)).ok()?;
     grant_of(jsonwebtoken::decode(&token.0, &key, &validation).ok()?.claims)
+}
+
+/// Shows that a node which has this `signer` has called these tokens revoked.
+pub(crate) fn prove_revoked(revoked: &[TokenId], signer: &Secret) -> String {
+    // No token's signed text begins so.
+    let text = format!("revoked {}", Vec::from_iter(revoked.iter().map(TokenId::to_string)).join(" "));
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key_of(signer)), text.as_bytes());
+    tag.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub(crate) fn is_proof(proof: &str, revoked: &[TokenId], signer: &Secret) -> bool {
+    prove_revoked(revoked, signer).as_bytes().ct_eq(proof.as_bytes()).into()
 }
 
 fn grant_of(Claims { jti, exp, owns, reads }: Claims) -> Option<Grant> {
@@ -94,8 +107,6 @@ impl JwtVerifier for Hs256 {
 
 #[cfg(test)]
 mod tests {
-    use embank_wire::TokenId;
-
     use super::*;
 
     #[test]

@@ -67,8 +67,8 @@ pub enum Change {
     AcceptLoss { shard: ShardId },
     /// Has every shard take on a third holder in this role, or give its third holder up.
     SetThirdHolder(Option<ThirdRole>),
-    /// Adds a `token` to those that are revoked, and forgets any that expired before `forget_before`.
-    Revoke { token: TokenId, forget_before: u64 },
+    /// Adds `tokens` to those that are revoked, and forgets any that expired before `forget_before`.
+    Revoke { tokens: Vec<TokenId>, forget_before: u64 },
     /// Sets or lifts a namespace's limit of bytes.
     LimitBytes { namespace: Namespace, bytes: Option<u64> },
 }
@@ -95,9 +95,10 @@ pub(crate) fn apply(
     let made = match change {
         &Change::Init { cluster, third_holder } => return init(map, monitor, cluster, third_holder),
         Change::SetThirdHolder(role) => set_third_holder(map, *role),
-        &Change::Revoke { token, forget_before } => {
-            if map.revoked.insert(token) {
-                map.revoked.retain(|it| it.expires >= forget_before);
+        Change::Revoke { tokens, forget_before } => {
+            map.revoked.extend(tokens);
+            if map.revoked != before.revoked {
+                map.revoked.retain(|it| it.expires >= *forget_before);
             }
             check_room_for_teams(map, before)
         }

@@ -483,6 +483,15 @@ impl Coordinator {
             && pairs.any(|pair| pair.members().all(|it| self.monitor.report_since(it, time).is_some()))
     }
 
+    /// Whether our map has every token whose revocation was confirmed, which takes the word of each shard's primary.
+    /// A server that has restarted counts, since it tells of the map that it had saved.
+    pub fn knows_revoked_tokens(&mut self) -> bool {
+        let is_heard = |it: Member| self.monitor.reports().any(|report| report.member.server == it.server);
+        let mut pairs = self.map.shards.iter().flat_map(|placement| placement.active);
+        !self.is_behind()
+            && (pairs.any(|pair| pair.members().all(is_heard)) || self.check_confirmed().is_ok())
+    }
+
     /// The servers that the map takes for running, though we have not heard them for so many failure timeouts.
     pub fn missed_servers(&self, timeouts: u32) -> Vec<ServerId> {
         let runs =

@@ -180,6 +180,8 @@ impl Reach {
             // It leaves out of their answers what the permit does not see.
             Call::Status | Call::Workers | Call::Catalog | Call::ListTables | Call::AllTables => Ok(()),
             Call::Watch | Call::ProveOperator | Call::Grant => Ok(()),
+            // Ids give nothing away, and only a list that the cluster has signed counts.
+            Call::Revocations | Call::RevokeAgain(_) => Ok(()),
             _ => Err(unknown()),
         }
     }
@@ -369,7 +371,9 @@ impl Call {
             Self::Catalog | Self::SetSpec { .. } | Self::SetSpecialIds { .. } | Self::CannotReach { .. } => {
                 Access::Worker
             }
+            Self::Revocations => Access::Worker,
             Self::DropTable { .. } | Self::ReplaceCatalog(_) | Self::ProveOperator => Access::Owner,
+            Self::RevokeAgain(_) => Access::Owner,
             _ => Access::Operator,
         }
     }

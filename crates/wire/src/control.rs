@@ -92,6 +92,10 @@ pub enum Call {
     Revoke { token: crate::TokenId },
     /// Limits the bytes of the rows in a namespace, or lifts that limit.
     LimitBytes { namespace: crate::Namespace, bytes: Option<u64> },
+    /// For [`Answer::Revocations`].
+    Revocations,
+    /// Revokes the tokens of a checkpoint's list, if one of the cluster's signers has vouched for it.
+    RevokeAgain(crate::Revocations),
 }
 
 /// From a coordinator.
@@ -136,6 +140,8 @@ pub enum Answer {
     },
     /// What the caller's token grants, if it is a signed one.
     Grant(Option<crate::Grant>),
+    /// The tokens that are revoked.
+    Revocations(crate::Revocations),
 }
 
 /// How a host has left its seat at a coordinator.

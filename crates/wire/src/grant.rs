@@ -27,6 +27,24 @@ pub struct Grant {
     pub reads: Vec<Namespace>,
 }
 
+/// A cluster's revoked tokens, as a checkpoint carries them to the cluster that it is restored into.
+///
+/// The list is signed, so any team's restore may hand it in, and none can add to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    /// Which tokens.
+    pub revoked: Vec<TokenId>,
+    /// One for each of the operator's tokens that the cluster had.
+    pub proofs: Vec<String>,
+}
+
+impl Revocations {
+    /// Whether no token is revoked.
+    pub fn is_empty(&self) -> bool {
+        self.revoked.is_empty()
+    }
+}
+
 impl Grant {
     /// The namespaces that it owns or reads.
     pub fn readable(&self) -> impl Iterator<Item = &Namespace> {

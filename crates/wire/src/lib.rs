@@ -55,7 +55,7 @@ pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Absence, Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use forecast::{Forecast, InForecast, Overlap, RowList, RowListBuilder, RowMarks};
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
-pub use grant::{Grant, TokenId};
+pub use grant::{Grant, Revocations, TokenId};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
 pub use hot_rows::{HotRow, HotRows};

@@ -332,8 +332,13 @@ async fn change(
             }
             await_catalog(coordinator, "the table is dropped", &[]).await.map(|()| Answer::Done)
         }
+        Call::Revocations => {
+            let revoked = Vec::from_iter(coordinator.map().revoked.iter().copied());
+            Ok(Answer::Revocations(coordinator.security.sign_revocations(revoked)))
+        }
+        Call::RevokeAgain(ref list) if !coordinator.security.has_signed(list) => Ok(Answer::Done),
         // A pair that hears no coordinator goes on serving, and would take the token for as long as that lasts.
-        Call::Revoke { .. } => {
+        Call::Revoke { .. } | Call::RevokeAgain(_) => {
             let Some(map) = coordinator.jobs.change(asked, planner(call, is_operator)).await? else {
                 return Ok(Answer::AskAgain);
             };
@@ -495,6 +500,10 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call, is_operator: bool
 
 /// Finds the change that `call` amounts to on a given map.
 fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Change> {
+    let revoke = |tokens| Change::Revoke {
+        tokens,
+        forget_before: embank_link::unix_seconds().saturating_sub(CLOCK_SLACK_S),
+    };
     move |map| match call.clone() {
         Call::OpenTable { name, must_exist: true, .. } if map.catalog.named(&name).is_none() => None,
         Call::OpenTable { name, spec, staleness, retention, must_exist } => {
@@ -517,13 +526,12 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::Forget { server } => Some(Change::Forget { server }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
-        Call::Revoke { token } => Some(Change::Revoke {
-            token,
-            forget_before: embank_link::unix_seconds().saturating_sub(CLOCK_SLACK_S),
-        }),
+        Call::Revoke { token } => Some(revoke(vec![token])),
+        Call::RevokeAgain(list) => Some(revoke(list.revoked)),
         Call::LimitBytes { namespace, bytes } => Some(Change::LimitBytes { namespace, bytes }),
         Call::Catalog
         | Call::Grant
+        | Call::Revocations
         | Call::FindTable { .. }
         | Call::ListTables
         | Call::AllTables

@@ -309,11 +309,12 @@ impl MapSync {
 
     fn publish(&mut self) {
         let (map, before) = (self.store.map(), self.coordinator.map());
+        // Before the map can be confirmed, which admits the other tokens.
+        self.coordinator.security.add_revoked(map.revoked.iter().copied());
         self.coordinator.placement.lock().handle_stored(host::now(), map.clone());
         if (map.cluster, map.version()) == (before.cluster, before.version()) {
             return;
         }
-        self.coordinator.security.set_revoked(map.revoked.iter().copied());
         *self.coordinator.map.lock() = map.clone();
         match self.pace.handle_map(host::now(), map.clone()) {
             Some(due) => self.coordinator.for_servers.release(due),

@@ -138,7 +138,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     };
 
     let map = store.map().clone();
-    settings.security.set_revoked(map.revoked.iter().copied());
+    settings.security.add_revoked(map.revoked.iter().copied());
     // The same after a restart, so that a coordinator that comes straight back still leads.
     let id =
         CoordinatorId(frame::checksum(format!("{} {}", host::name(), listeners.address).as_bytes()).into());
@@ -184,10 +184,15 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     }
     ready(&listeners.address);
 
-    let slots = ConnectionSlots::new(0);
+    let (slots, mut admits_teams) = (ConnectionSlots::new(0), false);
     loop {
         coordinator.placement.lock().tick(host::now());
         neighbours::note_exits(&coordinator);
+        // The stored map may be from before a revocation.
+        if !admits_teams && coordinator.placement.lock().knows_revoked_tokens() {
+            admits_teams = true;
+            coordinator.security.know_all_revoked();
+        }
         tokio::select! {
             () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
             link = listeners.links.accept() => {

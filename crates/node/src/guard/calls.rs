@@ -114,6 +114,7 @@ impl Guard {
             | Answer::Denied(_)
             | Answer::Unavailable(_)
             | Answer::AskAgain
+            | Answer::Revocations(_)
             | Answer::Grant(_) => {}
         }
     }

@@ -106,7 +106,8 @@ pub(super) async fn run(
         if let Some(map) = reporter.poll_map_to_obey() {
             pinger.set_targets(ping_targets(&map, coordinators, reporter), map.settings.ping_interval());
             server.metrics.note_map(&map, server.member);
-            server.security.set_revoked(map.revoked.iter().copied());
+            server.security.add_revoked(map.revoked.iter().copied());
+            server.security.know_all_revoked();
             server.map.send_replace(Some(map));
             server.open_all_in_map();
         }
@@ -127,6 +128,7 @@ fn figures(server: &Server, replicas: &[Summary], with_round_times: bool) -> Fig
         round_times: with_round_times.then(|| server.metrics.round_times()),
         expiry_lags: replicas.iter().filter_map(lag).collect(),
         updates_abandoned: abandoned.filter(|&(_, count)| count > 0).collect(),
+        refuses_workers: server.metrics.refuses_workers(),
     }
 }
 
