@@ -189,3 +189,25 @@ def test_a_reader_does_not_wait_for_a_store_that_takes_no_hold(client, monkeypat
     assert Reader(url, table="ads").rows == 100 and not answered
     has_read.set()
     store.shutdown()
+
+
+def test_a_hold_ages_by_the_stores_clock(monkeypatch):
+    with FaultyS3() as store, embank.local(shards=1) as client:
+
+        class Handler:
+            server = store
+
+        def answer(method, key, query, body):
+            if "list-type" in query:  # This store's clock is years behind.
+                with store.lock:
+                    listing = store.RequestHandlerClass.carry_out(Handler, key, query, body)[1]
+                return 200, listing.replace(b">2100-", b">2000-"), {}
+
+        for name, value in store.env.items():
+            monkeypatch.setenv(name, value)
+        client.table("ads", 2)
+        for _ in range(2):
+            client.checkpoint("s3://bucket/run")
+        store.objects["run/restoring-000001-00000002.0123abcd"], store.answer = b"", answer
+        assert embank.prune_checkpoints("s3://bucket/run", keep=1) == []
+        store.shutdown()

@@ -36,16 +36,22 @@ pub struct PruneSummary {
 
 /// Each checkpoint's number, oldest first, with its manifest or the reason why that cannot be read.
 pub fn list(location: &Location) -> Result<Vec<(u64, Result<Checkpoint>)>> {
-    let (ids, notes) = (manifest::ids(location)?, manifest::unconfirmed(location)?);
-    let mut listed = Vec::new();
-    for id in ids {
-        match manifest::is_void(location, id, &notes) {
-            Ok(true) => {}
-            judged => listed.push((id, judged.and_then(|_| Checkpoint::read(location, id)))),
+    manifest::with_listing(location, |ids, notes| {
+        let mut listed = Vec::new();
+        for &id in ids {
+            let read = |is_void: bool| (!is_void).then(|| Checkpoint::read(location, id)).transpose();
+            match manifest::is_void(location, id, notes).and_then(read).transpose() {
+                Some(Err(gone @ Error::Refused(Cause::File { fault: FileFault::Missing, .. })))
+                    if !manifest::ids(location)?.contains(&id) =>
+                {
+                    return Err(gone);
+                }
+                read => listed.extend(read.map(|it| (id, it))),
+            }
+            location.check_interrupt()?;
         }
-        location.check_interrupt()?;
-    }
-    Ok(listed)
+        Ok(listed)
+    })
 }
 
 /// Reads and checks every byte that checkpoint `id`, or with none the latest, would need in a restore.

@@ -298,7 +298,7 @@ impl Transfers {
 /// One that is listed and cannot be read just now is an error, since it may need a hold.
 fn readable_in_force(location: &Location, needed: Option<&Needed>) -> Result<Vec<Checkpoint>> {
     let wanted = needed.map(|needed| Vec::from_iter(needed.0.iter().map(|(name, ..)| name.as_str())));
-    let readable = Checkpoint::each_before(location, u64::MAX)?
+    let readable = Checkpoint::each(location)?
         .filter(|read| !matches!(read, Err(Error::Refused(Cause::File { fault: FileFault::Damaged, .. }))));
     let advice = "Try again, or if only that manifest stays unreadable, move it away";
     Checkpoint::in_force(readable, wanted.as_deref())

@@ -18,14 +18,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use embank_wire::{Cause, FileFault};
 
 use crate::location::{FileInfo, Location};
 use crate::manifest::{self, ABANDONED_AFTER};
-use crate::{Error, Result};
+use crate::{Error, Result, lock};
 
 const PREFIX: &str = "restoring-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
@@ -42,7 +42,9 @@ impl Location {
 
     /// Holds checkpoint `id` for a day, unless any is held under this `key`. Returns whether it did.
     pub fn hold_once(&self, id: u64, key: u32) -> Result<bool> {
-        let is_first = self.list("")?.iter().all(|file| has_expired(file) || key_of(file) != Some(key));
+        let files = self.list("")?;
+        let now = stores_time(&files);
+        let is_first = files.iter().all(|file| has_expired(file, now) || key_of(file) != Some(key));
         if is_first {
             self.add_hold(&stem(id, key))?;
         }
@@ -115,9 +117,10 @@ impl Location {
 
     /// The numbers of the checkpoints that are held. It removes the holds that have expired.
     pub fn held_checkpoints(&self) -> Result<BTreeSet<u64>> {
-        let mut held = BTreeSet::new();
-        for (file, id) in self.list("")?.iter().filter_map(|file| Some((file, checkpoint_of(file)?))) {
-            if has_expired(file) {
+        let (mut held, files) = (BTreeSet::new(), self.list("")?);
+        let now = stores_time(&files);
+        for (file, id) in files.iter().filter_map(|file| Some((file, checkpoint_of(file)?))) {
+            if has_expired(file, now) {
                 self.remove(&file.name)?;
             } else {
                 held.insert(id);
@@ -153,7 +156,13 @@ fn key_of(file: &FileInfo) -> Option<u32> {
     u32::from_str_radix(key, 16).ok().filter(|_| checkpoint_of(file).is_some())
 }
 
-fn has_expired(file: &FileInfo) -> bool {
+/// The store dates the holds, and its clock may be far from this machine's. It has also just dated the caller's lock.
+fn stores_time(files: &[FileInfo]) -> SystemTime {
+    let locks = files.iter().filter(|it| it.name.starts_with(lock::PREFIX) && !it.has_gone);
+    locks.map(|it| it.modified).max().unwrap_or_else(SystemTime::now)
+}
+
+fn has_expired(file: &FileInfo, now: SystemTime) -> bool {
     let expiry = if key_of(file) == Some(READERS_KEY) { READERS_EXPIRY } else { ABANDONED_AFTER };
-    file.modified.elapsed().is_ok_and(|age| age > expiry)
+    !file.has_gone && now.duration_since(file.modified).is_ok_and(|age| age > expiry)
 }

@@ -17,7 +17,7 @@ use crate::location::interrupt::INTERRUPT_CHECK_INTERVAL;
 use crate::location::{FileInfo, Location};
 use crate::{Error, Result};
 
-const PREFIX: &str = "lock-";
+pub(crate) const PREFIX: &str = "lock-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY: Duration = Duration::from_secs(15);
 
@@ -94,7 +94,7 @@ impl<'a> WriteLock<'a> {
             location.publish(&lock.file(0), Bytes::new())?;
             let mut holders = list_holders(location)?;
             let ours = holders.remove(&lock.holder);
-            let now = ours.as_ref().and_then(|files| files.values().next()).map(|file| file.modified);
+            let now = ours.iter().flat_map(BTreeMap::values).find(|it| !it.has_gone).map(|it| it.modified);
             if holders.is_empty() && now.is_some() {
                 return Ok(lock);
             }
@@ -120,7 +120,7 @@ impl<'a> WriteLock<'a> {
                 }
                 // Both times are the store's, so no two clocks are compared.
                 let age = now.and_then(|now| now.duration_since(newest.modified).ok()).unwrap_or_default();
-                if age.max(since.elapsed()) > EXPIRY {
+                if !newest.has_gone && age.max(since.elapsed()) > EXPIRY {
                     files.values().try_for_each(|file| location.remove(&file.name))?;
                 }
             }

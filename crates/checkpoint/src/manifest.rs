@@ -211,34 +211,40 @@ struct Envelope<'a> {
 impl Checkpoint {
     /// Reads the manifest of checkpoint `id`, or with none that of the latest.
     pub fn load(location: &Location, id: Option<u64>) -> Result<Self> {
-        let (ids, notes) = (ids(location)?, unconfirmed(location)?);
-        for &found in ids.iter().rev().filter(|&&found| id.is_none_or(|id| id == found)) {
-            if !is_void(location, found, &notes)? {
-                return Self::read(location, found);
-            }
-            tracing::warn!("passing over {}, which was never confirmed and lacks files", name(found));
-        }
-        let (url, latest) =
-            (location.to_string(), ids.into_iter().rfind(|&it| id.is_some_and(|id| id != it)));
-        Err(Cause::CheckpointNotFound { url, checkpoint: id, latest }.into())
+        Ok(Self::load_in_force(location, id, Some(&[]))?.swap_remove(0))
     }
 
     /// As [`Self::load`], but with no `id` a [partial](Self::is_partial) one is followed by those that have the latest rows of
     /// other tables, back to the last of the whole cluster or until all the `wanted` are found. Each keeps only such tables.
     pub fn load_in_force(location: &Location, id: Option<u64>, wanted: Option<&[&str]>) -> Result<Vec<Self>> {
-        let first = Self::load(location, id)?;
-        if id.is_some() {
-            return Ok(vec![first]);
-        }
-        let earlier = Self::each_before(location, first.id)?;
-        Self::in_force(std::iter::once(Ok(first)).chain(earlier), wanted)
+        with_listing(location, |ids, notes| {
+            let chosen = ids.iter().rev().filter(|&&found| id.is_none_or(|id| id == found));
+            let read = chosen.filter_map(|&id| Self::read_unless_void(location, id, notes).transpose());
+            let found = Self::in_force(read, wanted)?;
+            if found.is_empty() {
+                let latest = ids.iter().copied().rfind(|&it| id.is_some_and(|id| id != it));
+                let url = location.to_string();
+                return Err(Cause::CheckpointNotFound { url, checkpoint: id, latest }.into());
+            }
+            Ok(found)
+        })
     }
 
-    /// Reads the checkpoints with numbers below `end` one by one, the latest first.
-    pub fn each_before(location: &Location, end: u64) -> Result<impl Iterator<Item = Result<Self>>> {
+    /// Reads the checkpoints one by one, the latest first.
+    pub fn each(location: &Location) -> Result<impl Iterator<Item = Result<Self>>> {
         let (ids, notes) = (ids(location)?, unconfirmed(location)?);
-        let read = move |id| (!is_void(location, id, &notes)?).then(|| Self::read(location, id)).transpose();
-        Ok(ids.into_iter().rev().filter(move |&id| id < end).map(read).filter_map(Result::transpose))
+        Ok(ids
+            .into_iter()
+            .rev()
+            .filter_map(move |id| Self::read_unless_void(location, id, &notes).transpose()))
+    }
+
+    fn read_unless_void(location: &Location, id: u64, notes: &[String]) -> Result<Option<Self>> {
+        if is_void(location, id, notes)? {
+            tracing::warn!("passing over {}, which was never confirmed and lacks files", name(id));
+            return Ok(None);
+        }
+        Self::read(location, id).map(Some)
     }
 
     /// Takes from `latest_first` what [`Self::load_in_force`] describes.
@@ -445,13 +451,30 @@ impl Checkpoint {
 
 /// The numbers that are taken in `location`, oldest first. Some may be [void](is_void).
 pub fn ids(location: &Location) -> Result<Vec<u64>> {
-    let id_of = |found: &str| {
+    let id_of = |found: &String| {
         let id: u32 = found.strip_prefix("checkpoint-")?.strip_suffix(".json")?.parse().ok()?;
-        (found == name(id.into())).then_some(id.into())
+        (*found == name(id.into())).then_some(u64::from(id))
     };
-    let mut ids: Vec<u64> = location.list("")?.iter().filter_map(|file| id_of(&file.name)).collect();
+    let mut ids = Vec::from_iter(location.names()?.iter().filter_map(id_of));
     ids.sort_unstable();
     Ok(ids)
+}
+
+/// Gives `read` the [`ids`] and the [`unconfirmed`] notes. If it misses a manifest that has been pruned since, the listing
+/// may lack the one that has replaced that, and so `read` gets another.
+pub fn with_listing<T>(location: &Location, read: impl Fn(&[u64], &[String]) -> Result<T>) -> Result<T> {
+    let mut listed = ids(location)?;
+    loop {
+        let outcome = read(&listed, &unconfirmed(location)?);
+        let Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) = outcome else {
+            return outcome;
+        };
+        location.check_interrupt()?;
+        let before = std::mem::replace(&mut listed, ids(location)?);
+        if listed == before {
+            return outcome;
+        }
+    }
 }
 
 /// Whether manifest `id` is what a writer left who stalled, came after a prune had taken its files, and then died.
@@ -505,12 +528,7 @@ pub fn note_late_manifests(location: &Location) -> Result<()> {
 
 /// The names of the empty files which say that a manifest's writer has not confirmed it, or may yet add it.
 pub fn unconfirmed(location: &Location) -> Result<Vec<String>> {
-    Ok(location
-        .list("")?
-        .into_iter()
-        .map(|file| file.name)
-        .filter(|it| it.starts_with(UNCONFIRMED))
-        .collect())
+    Ok(location.names()?.into_iter().filter(|it| it.starts_with(UNCONFIRMED)).collect())
 }
 
 /// Removes manifest `id`, and then its notes if they are among the `notes`. That of a manifest which is yet to come stays.

@@ -21,7 +21,7 @@ impl Files {
 
     fn names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         let location = self.0.get()?;
-        detached(py, || Ok(location.list("")?.into_iter().map(|file| file.name).collect()))
+        detached(py, || location.names())
     }
 
     fn read<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyBytes>> {

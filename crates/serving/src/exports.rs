@@ -33,6 +33,8 @@ pub struct Export {
     arrivals: Mutex<Arrivals>,
     /// Whether the last refresh failed.
     has_failed: AtomicBool,
+    /// Whether it found no file in a folder that once had an index, as when a mount is lost.
+    has_gone: AtomicBool,
     guard: Guard,
 }
 
@@ -88,6 +90,7 @@ impl Export {
             latest: Mutex::new(Latest { url: location.path(INDEX), created: index.created }),
             arrivals: Mutex::default(),
             has_failed: false.into(),
+            has_gone: false.into(),
             guard: |step| step(),
         })
     }
@@ -114,17 +117,19 @@ impl Export {
         outcome
     }
 
-    /// Whether the next delta cannot be applied, or is long overdue.
+    /// Whether the next delta cannot be looked for or applied, or is long overdue.
     pub fn is_stale(&self) -> bool {
-        self.has_failed.load(SeqCst) || self.arrivals.lock().is_overdue()
+        self.has_failed.load(SeqCst) || self.has_gone.load(SeqCst) || self.arrivals.lock().is_overdue()
     }
 
     fn apply_new_deltas(&self, interrupted: fn() -> bool) -> Result<usize> {
         let location = Location::open(&self.deltas_url)?.interrupted_by(interrupted);
         let files = location.list("")?;
         let is_index = |name: &str| name == INDEX || name.starts_with("delta-") && name.ends_with(".json");
-        let times = || files.iter().filter(|it| is_index(&it.name)).map(|it| it.modified);
-        if guarded(self.guard, || self.arrivals.lock().note(times())) {
+        let indexes = || files.iter().filter(|it| is_index(&it.name));
+        self.has_gone
+            .store(files.is_empty() && guarded(self.guard, || self.arrivals.lock().are_any()), SeqCst);
+        if guarded(self.guard, || self.arrivals.lock().note(indexes())) {
             warn_of_silence(&location);
         }
         let cursor = &self.cursor();

@@ -5,6 +5,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
+use embank_checkpoint::{FileInfo, Location};
+
 const REMEMBERED: usize = 10;
 /// A writer is silent after this many times its longest recent interval, and the grace.
 const INTERVALS: u32 = 3;
@@ -26,9 +28,14 @@ impl Arrivals {
         Self { after_first: Some(AFTER_A_FIRST_VERSION), ..Self::default() }
     }
 
-    /// Takes the `times` in a listing, and returns whether the writer has just fallen silent.
-    pub fn note(&mut self, times: impl IntoIterator<Item = SystemTime>) -> bool {
-        self.times.extend(times);
+    /// Whether it has seen any manifest.
+    pub fn are_any(&self) -> bool {
+        !self.times.is_empty()
+    }
+
+    /// Takes the `manifests` in a listing, and returns whether the writer has just fallen silent.
+    pub fn note<'a>(&mut self, manifests: impl Iterator<Item = &'a FileInfo>) -> bool {
+        self.times.extend(manifests.filter(|it| !it.has_gone).map(|it| it.modified));
         while self.times.len() > REMEMBERED {
             self.times.pop_first();
         }
@@ -45,7 +52,7 @@ impl Arrivals {
     }
 }
 
-pub(crate) fn warn_of_silence(location: &embank_checkpoint::Location) {
+pub(crate) fn warn_of_silence(location: &Location) {
     tracing::warn!(
         "nothing new has appeared in {location} for over {INTERVALS} of its usual intervals: its writer seems to have \
          stopped, and the rows are growing old"

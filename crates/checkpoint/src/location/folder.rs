@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use embank_store::{create_folder, sync_folder, sync_folder_and_parents};
@@ -13,6 +14,9 @@ use super::{Backend, CheckpointRoots, FileInfo, FileWriter, no_links};
 
 /// Syncing as it goes keeps a log on the same disk from waiting behind gigabytes of dirty pages.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
+
+/// On a slow mount, the renewals of a lock would make every pass over a folder differ from the one before.
+const MAX_PASSES: usize = 4;
 
 pub(super) struct Folder {
     pub path: PathBuf,
@@ -27,6 +31,40 @@ impl Folder {
             None => File::open(self.path.join(name)),
         }
     }
+
+    fn read_names(&self, folder: &str) -> io::Result<BTreeSet<String>> {
+        let entries = match fs::read_dir(self.path.join(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeSet::new()),
+            entries => entries?,
+        };
+        let mut names = BTreeSet::new();
+        for entry in entries {
+            let entry = entry?;
+            let is_file = match entry.file_type() {
+                Ok(kind) if kind.is_symlink() => {
+                    metadata_if_there(&entry.path())?.is_some_and(|it| it.is_file())
+                }
+                Err(error) if has_gone(&error) => true,
+                kind => kind?.is_file(),
+            };
+            if is_file && let Some(name) = Path::new(folder).join(entry.file_name()).to_str() {
+                names.insert(name.into());
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// Were a manifest passed over for any other error, a prune would take its files for abandoned.
+fn metadata_if_there(path: &Path) -> io::Result<Option<fs::Metadata>> {
+    match fs::metadata(path) {
+        Err(error) if has_gone(&error) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+fn has_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle)
 }
 
 impl Backend for Folder {
@@ -84,34 +122,28 @@ impl Backend for Folder {
         unsafe { memmap2::Mmap::map(&file) }.map(Bytes::from_owner)
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
-        let entries = match fs::read_dir(self.path.join(folder)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
-        };
-        let mut files = Vec::new();
-        for entry in entries {
-            let entry = entry?;
-            // Another process may be removing files meanwhile. But were a manifest passed over for any other error,
-            // a prune would take its files for abandoned.
-            let found = match fs::metadata(entry.path()) {
-                Err(error)
-                    if matches!(
-                        error.kind(),
-                        io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle
-                    ) =>
-                {
-                    continue;
-                }
-                found => found?,
-            };
-            if found.is_file()
-                && let Some(name) = Path::new(folder).join(entry.file_name()).to_str()
-            {
-                files.push(FileInfo { name: name.into(), bytes: found.len(), modified: found.modified()? });
+    /// POSIX promises no snapshot: one pass may miss both a file and the one that replaces it. So this passes over the
+    /// folder until it finds nothing new, and keeps the names from all passes.
+    fn names(&self, folder: &str) -> io::Result<Vec<String>> {
+        let mut names = self.read_names(folder)?;
+        for _ in 1..MAX_PASSES {
+            let count = names.len();
+            names.extend(self.read_names(folder)?);
+            if names.len() == count {
+                break;
             }
         }
-        Ok(files)
+        Ok(Vec::from_iter(names))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
+        let describe = |name: String| match metadata_if_there(&self.path.join(&name))? {
+            Some(found) => {
+                Ok(FileInfo { name, bytes: found.len(), modified: found.modified()?, has_gone: false })
+            }
+            None => Ok(FileInfo { name, bytes: 0, modified: SystemTime::now(), has_gone: true }),
+        };
+        self.names(folder)?.into_iter().map(describe).collect()
     }
 
     fn walk(&self) -> io::Result<Vec<String>> {

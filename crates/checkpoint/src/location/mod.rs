@@ -56,6 +56,8 @@ pub struct FileInfo {
     pub bytes: u64,
     /// When it was last written.
     pub modified: SystemTime,
+    /// Whether it was removed while the location was listed. It then passes for empty and new.
+    pub has_gone: bool,
 }
 
 /// Names are relative, with `/` between their parts.
@@ -75,6 +77,10 @@ trait Backend: Send + Sync {
     }
     /// The files directly in `folder`, which may be empty for the top, and need not exist.
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
+    /// Only their names, which may be much quicker.
+    fn names(&self, folder: &str) -> io::Result<Vec<String>> {
+        Ok(self.list(folder)?.into_iter().map(|file| file.name).collect())
+    }
     /// See [`Location::names_at_any_depth`].
     fn walk(&self) -> io::Result<Vec<String>>;
     fn remove(&self, name: &str) -> io::Result<()>;
@@ -218,18 +224,31 @@ impl Location {
     }
 
     /// The files directly in `folder`, by name.
+    ///
+    /// At the top of a location, a manifest, a pin or a lock is removed once its successor is there, and a listing may be too
+    /// early for that. So one that [has gone](FileInfo::has_gone) stays in the listing, and whoever reads it finds out.
     pub fn list(&self, folder: &str) -> Result<Vec<FileInfo>> {
-        let mut files =
-            self.backend.list(folder).map_err(|cause| failed("list", self.path(folder), cause))?;
-        if files.is_empty() && folder.is_empty() && self.is_locked.load(SeqCst) {
-            return Err(failed(
-                "list",
-                self.path(folder),
-                io::Error::other("the listing lacks even this process's lock"),
-            ));
-        }
+        let mut files = self.check_listing(folder, self.backend.list(folder))?;
+        files.retain(|file| folder.is_empty() || !file.has_gone);
         files.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(files)
+    }
+
+    /// The names that [`Self::list`] gives at the top. In a folder this asks nothing about each file.
+    pub fn names(&self) -> Result<Vec<String>> {
+        let mut names = self.check_listing("", self.backend.names(""))?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn check_listing<T>(&self, folder: &str, listed: io::Result<Vec<T>>) -> Result<Vec<T>> {
+        let checked = listed.and_then(|listed| {
+            match listed.is_empty() && folder.is_empty() && self.is_locked.load(SeqCst) {
+                true => Err(io::Error::other("the listing lacks even this process's lock")),
+                false => Ok(listed),
+            }
+        });
+        checked.map_err(|cause| failed("list", self.path(folder), cause))
     }
 
     /// The names of all files and dangling links, in order. Hidden ones, as macOS and copies under way leave, are left out.

@@ -25,6 +25,9 @@ use super::s3_answers::CheckingConnector;
 use super::{Backend, FileInfo, FileWriter};
 use crate::Error;
 
+/// A listing of so many files may have taken several requests. A page has 1,000 entries, some of which are folders.
+const PAGE_OBJECTS: usize = 500;
+
 /// All of a file's parts but the last have one size, as Cloudflare R2 and other stores demand. It is at least this.
 const MIN_PART_BYTES: usize = 8 << 20;
 /// S3 takes 10,000 parts, which leaves room for a file that is a fifth longer than was expected.
@@ -226,10 +229,24 @@ impl Backend for S3 {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
-        let objects = self.wait(self.store.list_with_delimiter(Some(&self.path(folder)?)))?.objects;
+        let list = || -> io::Result<_> {
+            Ok(self.wait(self.store.list_with_delimiter(Some(&self.path(folder)?)))?.objects)
+        };
+        let mut objects = list()?;
+        // A listing of several pages is no snapshot, and may miss both a file and the one that replaces it.
+        if folder.is_empty() && objects.len() >= PAGE_OBJECTS {
+            objects.extend(list()?);
+            objects.sort_by(|one, other| one.location.cmp(&other.location));
+            objects.dedup_by(|one, other| one.location == other.location);
+        }
         let listed = objects.into_iter().filter_map(|object| {
             let name = self.name_of(&object.location)?;
-            Some(FileInfo { name, bytes: object.size, modified: object.last_modified.into() })
+            Some(FileInfo {
+                name,
+                bytes: object.size,
+                modified: object.last_modified.into(),
+                has_gone: false,
+            })
         });
         Ok(listed.collect())
     }

@@ -18,10 +18,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
-use embank_checkpoint::Location;
 use embank_checkpoint::export::pin::{pinned_among, read_named};
 use embank_checkpoint::export::version::{ChainFile, ServedTable, Version};
-use embank_checkpoint::row_file;
+use embank_checkpoint::{FileInfo, Location, row_file};
 use embank_wire::transfer::RowFile;
 use embank_wire::{Cause, Error, FileFault, Result};
 use parking_lot::{Mutex, RwLock};
@@ -54,6 +53,8 @@ pub struct Versions {
     arrivals: RwLock<Arrivals>,
     /// Whether the last attempt to advance failed.
     has_failed: AtomicBool,
+    /// Whether the last attempt could not list the location, or found that it has lost all its versions.
+    is_cut_off: AtomicBool,
     /// The process in which a thread is advancing, or 0. A forked child would never see a lock released.
     advancing_in: AtomicU32,
 }
@@ -79,7 +80,7 @@ impl Versions {
     pub fn new(selection: Selection, memory_bytes: u64, guard: Guard) -> Self {
         let (held, newest_rows, has_failed, advancing_in) = Default::default();
         let arrivals = Arrivals::of_versions().into();
-        let (own_pin, pin) = Default::default();
+        let (own_pin, pin, is_cut_off) = Default::default();
         Self {
             selection,
             memory_bytes,
@@ -90,6 +91,7 @@ impl Versions {
             newest_rows,
             arrivals,
             has_failed,
+            is_cut_off,
             advancing_in,
         }
     }
@@ -140,9 +142,11 @@ impl Versions {
         Ok(())
     }
 
-    /// Whether the next version cannot be loaded, or is long overdue.
+    /// Whether the next version cannot be looked for or loaded, or is long overdue.
     pub fn is_stale(&self) -> bool {
-        self.has_failed.load(SeqCst) || self.pin().is_none() && self.arrivals.read().is_overdue()
+        self.has_failed.load(SeqCst)
+            || self.is_cut_off.load(SeqCst)
+            || self.pin().is_none() && self.arrivals.read().is_overdue()
     }
 
     /// The version that it is loading, and whether the last attempt failed.
@@ -170,14 +174,22 @@ impl Versions {
         location: &Location,
         choose: impl Fn(&[u64], Option<u64>) -> Option<u64>,
     ) -> Result<bool> {
-        let files = location.list("")?;
+        let files = self.list(location).inspect_err(|_| self.is_cut_off.store(true, SeqCst))?;
         let (pin, mut listed) = (self.own_pin.or(pinned_among(&files)), Version::among(files));
+        // No prune removes the last version. So the folder has gone, or is no longer mounted, and its pin is unknown.
+        let has_gone = listed.is_empty() && guarded(self.guard, || !self.held.read().is_empty());
+        if !self.is_cut_off.swap(has_gone, SeqCst) && has_gone {
+            tracing::warn!("{location} no longer has any version: has it been removed, or its mount lost?");
+        }
+        if has_gone {
+            return Ok(false);
+        }
         let was_pinned = guarded(self.guard, || std::mem::replace(&mut *self.pin.write(), pin)).is_some();
         // The versions between a pin and the latest are those that somebody has taken back.
         if let Some(number) = pin.or(listed.last().filter(|_| was_pinned).map(|it| it.0)) {
             return self.jump_to(location, number);
         }
-        if guarded(self.guard, || self.arrivals.write().note(listed.iter().map(|it| it.1.modified))) {
+        if guarded(self.guard, || self.arrivals.write().note(listed.iter().map(|it| &it.1))) {
             warn_of_silence(location);
         }
         loop {
@@ -210,6 +222,13 @@ impl Versions {
                 return outcome;
             }
         }
+    }
+
+    /// It takes a second listing to believe that a pin has been cleared.
+    fn list(&self, location: &Location) -> Result<Vec<FileInfo>> {
+        let files = location.list("")?;
+        let has_no_pin = self.own_pin.or(pinned_among(&files)).is_none();
+        if has_no_pin && guarded(self.guard, || self.pin()).is_some() { location.list("") } else { Ok(files) }
     }
 
     /// Makes that version the newest, whether it is earlier or later.
