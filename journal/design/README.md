@@ -61,6 +61,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [generations](generations.md): one generation fences a table's writers.
 - [hosts-dates-and-generations](hosts-dates-and-generations.md): how a host dates its updates, and takes a generation.
 - [moments-and-repeatable-restores](moments-and-repeatable-restores.md): moments, and a restore that every rank may call.
+- [a-location-has-one-namespace](a-location-has-one-namespace.md): manifests record their namespace, and what old ones can prove.
+- [listings-that-race](listings-that-race.md): a listing keeps a file that has gone.
 - [restore-by-twin](restore-by-twin.md): a restore changes everything or nothing, at the cost of a second copy.
 - [roll-back-in-place](roll-back-in-place.md): a restore that needs no second copy, and is one more delta for serving.
 - [moving-in-and-out](moving-in-and-out.md): imports and exports with optimizer state, by all ranks at once.

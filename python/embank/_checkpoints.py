@@ -43,7 +43,8 @@ def verify_checkpoint(url: Url, checkpoint: int | None = None, *, progress: bool
     """Read and check every byte that a restore of `checkpoint`, by default the latest, would need.
 
     Raises:
-        Refused: A file is missing, truncated or corrupt. The message names it.
+        Refused: A file is missing, truncated or corrupt, or the files do not give a table the rows that the
+            manifest records. The message names the file.
     """
     return parse(_native.verify_checkpoint(os.fspath(url), check_id(checkpoint), progress))
 
@@ -53,7 +54,8 @@ def prune_checkpoints(url: Url, *, keep: int) -> list[int]:
 
     It also removes the files that no remaining checkpoint needs. It refuses to leave a damaged checkpoint in
     place of a sound one. A job's save holds only its model's tables, so the latest checkpoint of every other
-    table is kept too.
+    table is kept too. So is each table's latest finished save at a `tables_url`, until you delete its file
+    `saved-NUMBER`.
 
     Some checkpoints are kept for one more day, such as the last one before a table was dropped, so that a
     scheduled prune cannot remove rows that you are about to restore. To prune those at once, delete the files

@@ -447,6 +447,7 @@ class Client:
             full: Write every row, instead of those changed since the latest checkpoint there.
 
         Raises:
+            Conflict: `url` has another namespace's checkpoints.
             Refused: A file could not be written. Earlier checkpoints are as they were.
         """
         self.flush()
@@ -472,7 +473,8 @@ class Client:
         Given the names of some `tables`, it loads only those. Then, in a namespace or with a team's token, it
         starts no new history. Old handles raise `TableDropped`, and other tables' workers go on.
         Every rank of a job may make the same call. With `tables={"ads": "trial.ads"}` a table gets another
-        name. `min_updates` leaves out the rows that have taken fewer optimizer steps.
+        name. `min_updates` leaves out the rows that have taken fewer optimizer steps. A checkpoint
+        that was taken in another namespace needs `tables`.
 
         It changes everything or nothing. With `overwrite`, live tables serve until the restored ones take
         their place, so the servers need room for both.

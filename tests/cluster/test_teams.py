@@ -88,7 +88,7 @@ def test_a_team_reads_what_it_may_and_changes_only_its_own(shared: Shared) -> No
             for name in "../prod/ads", "/prod/ads", "prod/ads", "..":
                 with pytest.raises((ValueError, embank.Error)):
                     own.table(name)
-            own.restore(saves / "prod/ads")
+            own.restore(saves / "prod/ads", tables=["ads"])
             assert value(own) == 1
             own.checkpoint(saves / "exp/ads")
             with pytest.raises(embank.Error, match="may not use"):

@@ -130,4 +130,4 @@ def test_a_prune_keeps_the_latest_rows_of_tables_that_later_saves_lack(
 
     client.drop_table("backed-up")
     client.checkpoint(url)
-    assert prune_days_later() == [6, 7]  # The finished save still needs its own.
+    assert prune_days_later() == [4, 6, 7]  # Each finished save still needs its own.

@@ -20,11 +20,13 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Transfers {
-    /// The catalog, unless a table that `is_wanted` is closed. It waits for one that a restore is about to add.
+    /// The catalog, unless a table that `is_wanted` is closed. It waits for one that a restore is about to add, unless
+    /// that is in a namespace further down: no team may hold up the cluster's backups.
     pub(crate) fn open_catalog(&self, is_wanted: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
         let catalog = self.await_restores(|catalog, hidden| {
             let names = BTreeSet::from_iter(catalog.tables.iter().map(|it| Some(&*it.name)));
-            hidden.iter().any(|it| is_wanted(it) && !names.contains(&name_to_be(it)))
+            let is_awaited = |it: &TableInfo| it.loaders_depth() <= Some(self.namespace().depth());
+            hidden.iter().any(|it| is_wanted(it) && is_awaited(it) && !names.contains(&name_to_be(it)))
         })?;
         match catalog.tables.iter().find(|it| it.is_closed() && is_wanted(it)) {
             Some(table) => Err(Error::unavailable(why_closed(table))),

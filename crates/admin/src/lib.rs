@@ -14,6 +14,7 @@ mod generations;
 mod import;
 mod maintenance;
 mod operator;
+mod ownership;
 mod parts;
 mod publish;
 mod restore;

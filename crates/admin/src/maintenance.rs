@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS};
 use embank_checkpoint::row_file;
-use embank_checkpoint::{INVITATION, Location, WriteLock};
+use embank_checkpoint::{Census, INVITATION, Location, Surplus, WriteLock};
 use embank_rows::ShardId;
-use embank_shard::RowBlock;
 use embank_wire::transfer::RowFile;
 use embank_wire::{Cause, FileFault};
 
+use crate::ownership::strays;
 use crate::save::has_tag;
 use crate::task_pool::TaskPool;
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
@@ -54,23 +54,24 @@ pub fn list(location: &Location) -> Result<Vec<(u64, Result<Checkpoint>)>> {
     })
 }
 
-/// Reads and checks every byte that checkpoint `id`, or with none the latest, would need in a restore.
+/// Reads and checks every byte that checkpoint `id`, or with none the latest, would need in a restore. Like a restore, it
+/// also counts each table's rows and versions.
 pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Checkpoint> {
     let mut checkpoints = Checkpoint::load_in_force(location, id, None)?;
-    checkpoints.iter().try_for_each(|checkpoint| verify_one(location, checkpoint, pool))?;
+    for checkpoint in &checkpoints {
+        checkpoint.check_present(location)?;
+        count_rows(location, checkpoint, pool)?;
+    }
     Ok(checkpoints.swap_remove(0))
 }
 
-fn verify_one(location: &Location, checkpoint: &Checkpoint, pool: TaskPool) -> Result<()> {
-    checkpoint.check_present(location)?;
-    pool.run("verify", checkpoint.shards.len(), MAX_RELAYED_SHARDS, |shard, on_progress| {
-        let check_width = |file: &RowFile, table, block: RowBlock, _: &_| {
-            let Some(table) = checkpoint.tables.iter().find(|saved| saved.id == table) else { return Ok(()) };
-            block.rows(table.spec.row_floats()).map(drop).map_err(|why| location.damaged(&file.name, why))
-        };
-        row_file::read(location, &checkpoint.shards[shard].files, check_width, on_progress)
+/// Fails unless the files give each table the rows that the manifest records, but for the surplus that it returns.
+pub(crate) fn count_rows(location: &Location, checkpoint: &Checkpoint, pool: TaskPool) -> Result<Surplus> {
+    let threads = Census::shards_at_once(checkpoint, MAX_RELAYED_SHARDS);
+    let shards = pool.run("verify", checkpoint.shards.len(), threads, |shard, on_progress| {
+        Census::take(location, checkpoint, shard, on_progress)
     })?;
-    Ok(())
+    Surplus::find(location, checkpoint, &shards)
 }
 
 /// Removes all but the latest `keep` checkpoints and those that are being restored, and the files that only they needed.
@@ -236,6 +237,9 @@ fn remove_old(
             kept = needed.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
         }
         Choice::AllButLatest(keep, verify) => {
+            let readable = Vec::from_iter(old.iter().flat_map(|it| &it.1));
+            let strays = strays(readable.iter().copied());
+            let saved = of_finished_saves(location, keep, &readable, interrupted).map_err(refuse)?;
             let (mut first_kept, mut counted) = (old.len(), 0);
             while first_kept > 0 && counted < keep {
                 first_kept -= 1;
@@ -246,8 +250,7 @@ fn remove_old(
             kept = latest.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
             let oldest_counted = kept.first().map(|it| it.id);
             kept.reverse();
-            keep_unsuperseded(&mut old, &mut kept).map_err(refuse)?;
-            let saved = of_finished_saves(location, keep, interrupted).map_err(refuse)?;
+            keep_unsuperseded(&mut old, &mut kept, &strays).map_err(refuse)?;
             for (id, checkpoint) in old.extract_if(.., |(id, _)| saved.contains(id)) {
                 tracing::warn!("checkpoint {id} stays, since a finished save needs it");
                 kept.push(checkpoint.map_err(refuse)?);
@@ -318,13 +321,34 @@ fn save_note(name: &str) -> Option<(u64, u64)> {
 
 /// The checkpoints that finished calls of `embank.torch.save` need. Later ones may be of saves that have failed.
 ///
-/// In a save's subfolder `tables` its manifests name them. At a `tables_url` they are the latest `keep` with a note.
-fn of_finished_saves(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<BTreeSet<u64>> {
-    let files = location.list("")?;
-    let notes = Vec::from_iter(files.iter().filter_map(|file| save_note(&file.name)));
+/// In a save's subfolder `tables` its manifests name them. At a `tables_url` they are the latest `keep` with a note, and
+/// each table's latest with one.
+fn of_finished_saves(
+    location: &Location,
+    keep: usize,
+    checkpoints: &[&Checkpoint],
+    interrupted: fn() -> bool,
+) -> Result<BTreeSet<u64>> {
+    let mut notes = Vec::from_iter(location.names()?.iter().filter_map(|name| save_note(name)));
+    notes.sort_unstable_by_key(|&(_, latest)| std::cmp::Reverse(latest));
     let latest = BTreeSet::from_iter(notes.iter().map(|it| it.1));
     let oldest_kept = latest.into_iter().rev().take(keep).next_back().unwrap_or(u64::MAX);
     let mut needed = BTreeSet::from_iter(notes.iter().filter(|it| it.1 >= oldest_kept).map(|it| it.0));
+    let mut latest_of_table = BTreeMap::new();
+    for &(id, latest) in &notes {
+        let Some(checkpoint) = checkpoints.iter().find(|it| it.id == id) else {
+            // A manifest that cannot be read may be of any table.
+            needed.extend(is_out_of_reach(location, id).then_some(id));
+            continue;
+        };
+        for table in &checkpoint.tables {
+            // Without a namespace, only its id tells a table from another team's of the same name.
+            let unplaced = checkpoint.namespace.is_none().then_some((checkpoint.cluster, table.id));
+            if *latest_of_table.entry((&table.name, unplaced)).or_insert(latest) == latest {
+                needed.insert(id);
+            }
+        }
+    }
     let url = location.path("");
     let Some(folder) = url.strip_suffix("/tables/").filter(|&it| it != "s3:/") else { return Ok(needed) };
     let folder = Location::open(&format!("{folder}/"))?.interrupted_by(interrupted);
@@ -346,18 +370,36 @@ fn of_finished_saves(location: &Location, keep: usize, interrupted: fn() -> bool
     Ok(needed)
 }
 
-/// A partial checkpoint takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
-/// each table keeps its latest.
-fn keep_unsuperseded(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) -> Result<()> {
+/// Whether a manifest that could not be read may be there and sound.
+fn is_out_of_reach(location: &Location, id: u64) -> bool {
+    !matches!(
+        Checkpoint::read(location, id),
+        Err(Error::Refused(Cause::File { fault: FileFault::Missing | FileFault::Damaged, .. }))
+    )
+}
+
+/// A partial checkpoint takes the place of no other table's rows, and nor does one of the [`strays`]. So back to the last
+/// checkpoint of the whole cluster, each table keeps its latest.
+fn keep_unsuperseded(
+    old: &mut Vec<(u64, Result<Checkpoint>)>,
+    kept: &mut Vec<Checkpoint>,
+    strays: &BTreeMap<u64, String>,
+) -> Result<()> {
+    let paths = |it: &Checkpoint| {
+        let inner = strays.get(&it.id).map(|inner| format!("{inner}/")).unwrap_or_default();
+        Vec::from_iter(it.tables.iter().map(|table| format!("{inner}{}", table.name)))
+    };
     for at in (0..old.len()).rev() {
-        if kept.iter().any(|it| !it.is_partial) {
+        if kept.iter().any(|it| !it.is_partial && !strays.contains_key(&it.id)) {
             break;
         }
-        let names = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.tables).map(|table| &table.name));
+        let names = BTreeSet::from_iter(kept.iter().flat_map(paths));
         match &old[at] {
-            (id, Ok(Checkpoint { tables, .. })) => {
-                let Some(table) = tables.iter().find(|table| !names.contains(&table.name)) else { continue };
-                tracing::warn!("checkpoint {id} stays, since it is the latest of table {:?}", table.name);
+            (id, Ok(checkpoint)) => {
+                let Some(table) = paths(checkpoint).into_iter().find(|it| !names.contains(it)) else {
+                    continue;
+                };
+                tracing::warn!("checkpoint {id} stays, since it is the latest of table {table:?}");
             }
             (_, Err(Error::Refused(Cause::File { fault: FileFault::Damaged, .. }))) => continue,
             // One that cannot be read just now may be some table's latest.

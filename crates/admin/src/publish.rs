@@ -68,6 +68,7 @@ impl Transfers {
             )));
         }
         let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
+        before.as_ref().map_or(Ok(()), |it| self.check_may_publish(location, it))?;
         let highest = last.max(Version::last_attempt(location)?);
         // However quick the last version was, this one begins in another millisecond.
         std::thread::sleep(Duration::from_millis(1));
@@ -90,6 +91,7 @@ impl Transfers {
             tables: served.collect(),
             dense: None,
             shards: vec![Vec::new(); self.shards as usize],
+            namespace: Some(self.namespace().clone()),
         };
         let base = match before {
             Some(before) if !options.full => as_base(location, before, &version)?,

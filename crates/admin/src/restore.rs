@@ -9,15 +9,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use embank_checkpoint::Location;
 use embank_checkpoint::manifest::{Checkpoint, SavedShard, SavedTable};
 use embank_checkpoint::row_file::{self, OnProgress};
+use embank_checkpoint::{Location, Surplus};
 use embank_planted::planted;
 use embank_rows::{ShardId, ShardSalt, Storage, mix};
 use embank_wire::control::{Answer, Call};
 use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
 use embank_wire::{Catalog, Cause, Namespace, TableInfo, frame};
 
+use crate::maintenance::count_rows;
 use crate::staging::{Loader, check_free, name_to_be};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, totals};
 use crate::{Error, Result, WarmStart};
@@ -75,10 +76,13 @@ impl RestoreOptions {
         self.min_updates > 1
     }
 
-    fn select(&self, location: &Location) -> Result<Selection> {
+    fn select(&self, transfers: &Transfers, location: &Location) -> Result<Selection> {
         let wanted = self.tables.as_ref().map(|pairs| Vec::from_iter(pairs.iter().map(|(from, _)| &**from)));
         let mut checkpoints = Checkpoint::load_in_force(location, self.checkpoint, wanted.as_deref())
             .inspect_err(|error| point_to_saves(location, error))?;
+        if self.tables.is_none() || self.checkpoint.is_none() {
+            transfers.check_may_restore(location, &checkpoints, self.tables.is_some())?;
+        }
         let saved = checkpoints.iter().flat_map(|it| &it.tables);
         let all = || saved.map(|it| (it.name.clone(), it.name.clone())).collect();
         let pairs = BTreeSet::from_iter(self.tables.clone().unwrap_or_else(all));
@@ -150,12 +154,12 @@ impl Transfers {
     /// returned, no shard serves a worker of the old tables.
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         self.control.call(Call::ProveOperator)?;
+        let sees_all =
+            self.namespace().is_root() && matches!(self.control.call(Call::Grant)?, Answer::Grant(None));
         // A history is the whole cluster's, so neither a namespace nor a team starts one.
-        let is_whole = options.tables.is_none()
-            && self.control.options().security.namespace().is_root()
-            && matches!(self.control.call(Call::Grant)?, Answer::Grant(None));
+        let is_whole = options.tables.is_none() && sees_all;
         let is_direct = !options.relay && self.is_direct(location)?;
-        let Selection { mut checkpoints, mut left_out } = options.select(location)?;
+        let Selection { mut checkpoints, mut left_out } = options.select(self, location)?;
         checkpoints.iter().try_for_each(|it| it.check_present(location))?;
         self.revoke_again(location, &checkpoints)?;
         let (before, mut saved_floats) = (self.catalog()?, BTreeMap::new());
@@ -175,7 +179,9 @@ impl Transfers {
             sources,
             options,
             saved_floats,
+            surplus: &BTreeMap::new(),
             is_direct,
+            sees_all,
             is_whole,
         };
         // A restore that is refused has nothing to repeat, and must leave no hold.
@@ -191,7 +197,9 @@ impl Transfers {
         for id in BTreeSet::from_iter(left_out.iter().map(|it| it.0)) {
             let _ = location.hold(id);
         }
-        let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
+        let key = frame::checksum(
+            format!("{:?}{} {:?}", self.id, self.namespace().as_str(), options.tables).as_bytes(),
+        );
         let ids = Vec::from_iter(sources.iter().map(|it| it.id));
         let counts = match options.warm_start {
             Some(_) => location.with_readers_hold(ids[0], || restore.run(&before))?,
@@ -213,7 +221,11 @@ struct Restore<'a> {
     options: &'a RestoreOptions,
     /// See [`WarmStart::adapt`].
     saved_floats: &'a BTreeMap<String, u32>,
+    /// Of those `sources` that are known to have any, by number.
+    surplus: &'a BTreeMap<u64, Surplus>,
     is_direct: bool,
+    /// Whether the caller's catalog is the whole cluster's.
+    sees_all: bool,
     /// Whether it starts a new history.
     is_whole: bool,
 }
@@ -221,6 +233,33 @@ struct Restore<'a> {
 impl Restore<'_> {
     /// Returns how many rows each table has.
     fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
+        // The search for a surplus passes every row through the caller, so it waits until the counts are wrong. But
+        // no manifest has the counts of a part.
+        if self.options.is_partial() {
+            return Restore { surplus: &self.find_surplus()?, ..*self }.try_once(before);
+        }
+        match self.try_once(before) {
+            Err(error @ Error::Refused(Cause::Internal(_))) => match self.find_surplus()? {
+                surplus if surplus.is_empty() => Err(error),
+                surplus => Restore { surplus: &surplus, ..*self }.try_once(&self.transfers.catalog()?),
+            },
+            outcome => outcome,
+        }
+    }
+
+    fn find_surplus(&self) -> Result<BTreeMap<u64, Surplus>> {
+        let mut found = BTreeMap::new();
+        for source in self.sources.iter().filter(|it| Surplus::is_possible(it)) {
+            // A warm start has changed the settings and the counts of its tables.
+            let mut saved = Checkpoint::read(self.location, source.id)?;
+            saved.tables.retain(|table| source.tables.iter().any(|it| it.id == table.id));
+            let surplus = count_rows(self.location, &saved, self.transfers.pool)?;
+            found.extend((!surplus.is_empty()).then_some((source.id, surplus)));
+        }
+        Ok(found)
+    }
+
+    fn try_once(&self, before: &Catalog) -> Result<Vec<u64>> {
         let loader = if self.is_whole { Loader::WholeRestore } else { Loader::Restore };
         match self.replace_tables(before, loader) {
             Err(error @ Error::Refused(Cause::Conflict(_))) => self.await_same_restore(before)?.ok_or(error),
@@ -243,7 +282,7 @@ impl Restore<'_> {
         let replaced = Vec::from_iter(before.tables.iter().filter(|it| names.contains(&*it.name)));
         // A load that is bound to fail would take room from the tables that are in use.
         let check_room = |leaving: &[&TableInfo]| {
-            if leaving.is_empty() && before.tables.iter().all(TableInfo::is_hidden) {
+            if self.sees_all && leaving.is_empty() && before.tables.iter().all(TableInfo::is_hidden) {
                 return Ok(());
             }
             transfers.check_room(location, sources, options.min_updates, &replaced, leaving)
@@ -317,7 +356,18 @@ impl Restore<'_> {
     }
 
     fn load(&self, hidden: &[TableInfo], shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
-        let (&Self { transfers, location, .. }, plan) = (self, self.plan(hidden, shard));
+        let tables = self.checkpoint.tables.iter();
+        let groups = BTreeSet::from_iter(tables.map(|it| self.counted_files(it)));
+        groups.into_iter().try_for_each(|it| self.carry_out(self.plan(hidden, shard, it), shard, on_progress))
+    }
+
+    /// How many of each shard's latest files count for a `table`.
+    fn counted_files(&self, table: &SavedTable) -> usize {
+        self.surplus.get(&self.checkpoint.id).and_then(|it| it.counted_files(table.id)).unwrap_or(usize::MAX)
+    }
+
+    fn carry_out(&self, plan: RestorePlan, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
+        let Self { transfers, location, .. } = *self;
         if !self.is_direct {
             let load = |table, rows| transfers.load(shard, table, rows);
             let count = |table| Ok(totals(vec![transfers.shard_stats(shard, &[table])?], 1)?[0].rows);
@@ -402,10 +452,12 @@ impl Restore<'_> {
         tables.collect()
     }
 
-    fn plan(&self, hidden: &[TableInfo], shard: ShardId) -> RestorePlan {
+    /// For the tables that have so many [`counted_files`](Self::counted_files).
+    fn plan(&self, hidden: &[TableInfo], shard: ShardId, counted_files: usize) -> RestorePlan {
         let (Checkpoint { shards: saved, tables, .. }, shards) = (self.checkpoint, self.transfers.shards);
         let sources = &saved[overlapping(shard, shards, saved.len())];
-        let tables = tables.iter().zip(hidden).flat_map(|(table, &TableInfo { id: to, .. })| {
+        let tables = tables.iter().zip(hidden).filter(|it| self.counted_files(it.0) == counted_files);
+        let tables = tables.flat_map(|(table, &TableInfo { id: to, .. })| {
             let (from, salt) = (table.id, table.shard_salt());
             let (floats, anew) = match self.saved_floats.get(&table.name) {
                 Some(&floats) => (floats, Some(table.spec)),
@@ -422,9 +474,10 @@ impl Restore<'_> {
         let lags = sources.iter().filter(|_| self.same_shard(shard).is_none()).flat_map(|source| {
             source.files.iter().filter_map(|file| Some((file.name.clone(), source.lags_ms.clone()?)))
         });
+        let files = sources.iter().flat_map(|it| &it.files[it.files.len().saturating_sub(counted_files)..]);
         RestorePlan {
             lags: lags.collect(),
-            files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
+            files: files.cloned().collect(),
             tables: tables.collect(),
             shards,
             min_updates: self.options.min_updates,

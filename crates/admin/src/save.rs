@@ -7,6 +7,7 @@
 //! rows instead if:
 //!
 //! - that checkpoint is of another cluster or history, or of a log that the shard never had;
+//! - it does not record this namespace, and so its files may have rows of tables that it does not list;
 //! - a table's optimizer state has been reset since;
 //! - its changes outweigh its first file, or it has too many files;
 //! - it no longer knows which rows it has removed: it has lost more than it has, or was restarted or copied after
@@ -29,8 +30,9 @@ use embank_checkpoint::row_file::OnProgress;
 use embank_checkpoint::{Location, TableMoment, WriteLock};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, RowFile, SnapshotInfo, TableStats, TimeLags};
-use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo, frame};
+use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo, frame};
 
+use crate::ownership::readable;
 use crate::transfers::Transfers;
 use crate::{Error, Result};
 
@@ -67,6 +69,11 @@ pub struct SaveOptions {
 /// Whether a checkpoint with this [`SaveOptions::tag`] has made the file.
 pub(crate) fn has_tag(name: &str, tag: u64) -> bool {
     name.split('-').nth(1).is_some_and(|random| random.starts_with(&format!("{tag:016x}")))
+}
+
+/// Whether the `checkpoint` was taken with any tag. Each shard's last file is a checkpoint's own.
+pub(crate) fn is_tagged(checkpoint: &Checkpoint) -> bool {
+    checkpoint.files().last().and_then(|it| it.name.split('-').nth(1)).is_some_and(|random| random.len() > 16)
 }
 
 /// The tables that a job has open, each with its id and the history in which it was opened.
@@ -151,7 +158,8 @@ impl Transfers {
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let earlier = readable_in_force(location, needed)?;
+        self.check_may_checkpoint(location, tag.is_some())?;
+        let earlier = self.readable_in_force(location, needed)?;
         // A job saves for the sake of its own tables, which are there.
         let superseded = earlier.first().filter(|_| needed.is_none());
         let check_supersedes = |names: Vec<&str>| {
@@ -221,6 +229,14 @@ impl Transfers {
         Ok(None)
     }
 
+    /// The checkpoints that a restore would take the `needed` tables from, or else all tables, but for damaged manifests.
+    fn readable_in_force(&self, location: &Location, needed: Option<&Needed>) -> Result<Vec<Checkpoint>> {
+        let wanted = needed.map(|needed| Vec::from_iter(needed.0.iter().map(|(name, ..)| name.as_str())));
+        let is_foreign = |it: &Checkpoint| it.namespace.as_ref().is_some_and(|it| it != self.namespace());
+        let own = readable(location)?.filter(|read| !read.as_ref().is_ok_and(is_foreign));
+        Checkpoint::in_force(own, wanted.as_deref())
+    }
+
     /// Refuses to follow the `latest` with a checkpoint of the tables `names`, if the cluster is waiting for a restore.
     ///
     /// A restore takes the latest checkpoint and a prune keeps it, so the lacking rows would soon be gone for good.
@@ -252,15 +268,15 @@ impl Transfers {
         Ok(catalog)
     }
 
-    /// Checkpoint `id`, if it has its files and is of this cluster. Each shard checks that it is of its own log.
+    /// Checkpoint `id`, if it has its files and is of this cluster and namespace. Each shard checks that it is of its own log.
     fn read_base(&self, location: &Location, id: u64, catalog: &Catalog) -> Option<Checkpoint> {
         if manifest::is_late(location, id, &manifest::unconfirmed(location).ok()?).ok()? {
             return None;
         }
         Checkpoint::read(location, id).ok().filter(|base| {
             (base.cluster, base.shards.len()) == (self.id, self.shards as usize)
+                && base.namespace.as_ref() == Some(self.namespace())
                 && can_add_to(base, catalog)
-                && base.shards.iter().all(|shard| shard.lags_ms.is_some())
                 && (base.check_present(location))
                     .inspect_err(|why| {
                         tracing::warn!("checkpoint {id} may be lost, so all shards start afresh: {why}")
@@ -291,18 +307,6 @@ impl Transfers {
         }
         Ok(base)
     }
-}
-
-/// The checkpoints that a restore would take the `needed` tables from, or else all tables, but for damaged manifests.
-///
-/// One that is listed and cannot be read just now is an error, since it may need a hold.
-fn readable_in_force(location: &Location, needed: Option<&Needed>) -> Result<Vec<Checkpoint>> {
-    let wanted = needed.map(|needed| Vec::from_iter(needed.0.iter().map(|(name, ..)| name.as_str())));
-    let readable = Checkpoint::each(location)?
-        .filter(|read| !matches!(read, Err(Error::Refused(Cause::File { fault: FileFault::Damaged, .. }))));
-    let advice = "Try again, or if only that manifest stays unreadable, move it away";
-    Checkpoint::in_force(readable, wanted.as_deref())
-        .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))
 }
 
 fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
@@ -489,6 +493,7 @@ impl Save<'_> {
             shards,
             is_partial: false,
             revocations: self.transfers.revocations()?,
+            namespace: Some(self.transfers.namespace().clone()),
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
             true => error.reword_file_error(|why| {

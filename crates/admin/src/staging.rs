@@ -51,7 +51,8 @@ impl Staged {
 
 impl Transfers {
     /// Adds empty hidden `tables`, and ends earlier loads of their names. But it waits for a restore that has other
-    /// tables too, since nobody would load those. An import that may not `overwrite` waits for any restore of them.
+    /// tables too, since nobody would load those, and for one from a namespace above, which may have. An import that may
+    /// not `overwrite` waits for any restore of them.
     pub(crate) fn stage(&self, tables: &[TableInfo], overwrite: bool, loader: Loader) -> Result<Staged> {
         for table in tables {
             // A namespace's checkpoint has the tables of those below it too.
@@ -63,11 +64,13 @@ impl Transfers {
         if (names.is_empty() && loader == Loader::Import) || names.len() < tables.len() {
             return Err(Error::Invalid("an import needs at least one table, and a name for each".into()));
         }
-        let token = format!("{:016x}", embank_link::random::<u64>());
+        let token = TableInfo::load_token(embank_link::random(), self.namespace());
         let is_wanted = |table: &TableInfo| name_to_be(table).is_some_and(|name| names.contains(name));
         let may_take_over = overwrite || loader != Loader::Import;
         let has_precedence = |theirs: &[&TableInfo]| {
-            theirs.iter().any(|it| is_wanted(it)) && !(may_take_over && theirs.iter().all(|it| is_wanted(it)))
+            let is_ours_to_end =
+                |it: &&TableInfo| is_wanted(it) && !it.is_restored_from_above(self.namespace());
+            theirs.iter().any(|it| is_wanted(it)) && !(may_take_over && theirs.iter().all(is_ours_to_end))
         };
         let is_staged = |catalog: &Catalog| {
             catalog.tables.iter().filter(|it| has_token(it, &token)).count() == tables.len()

@@ -12,8 +12,11 @@ use crate::{Error, Operator, Result, Transfers};
 
 impl Operator {
     /// Deletes all tables of the operator's namespace and of those below it, in one change, and returns what they were.
+    ///
+    /// A restore from further up keeps its hidden tables, as if it had begun afterwards.
     pub fn drop_namespace(&self) -> Result<Vec<TableInfo>> {
-        if self.control.options().security.namespace().is_root() {
+        let namespace = self.control.options().security.namespace();
+        if namespace.is_root() {
             return Err(Error::Invalid(
                 "the root namespace holds every table, and cannot be dropped: name another".into(),
             ));
@@ -21,7 +24,8 @@ impl Operator {
         self.control.call(Call::ProveOperator)?;
         let (transfers, mut dropped) = (self.transfers(false)?, std::collections::BTreeMap::new());
         let catalog = change_catalog(&self.control, |catalog| {
-            dropped.extend(catalog.tables.drain(..).map(|table| (table.id, table)));
+            let own = catalog.tables.extract_if(.., |it| !it.is_restored_from_above(namespace));
+            dropped.extend(own.map(|table| (table.id, table)));
             Ok(())
         })?;
         let outcome = "the namespace is dropped, but not every shard is known to go by that yet";

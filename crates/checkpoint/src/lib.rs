@@ -13,6 +13,7 @@ mod moment;
 pub mod row_file;
 pub mod safetensors;
 mod service;
+mod surplus;
 
 use embank_wire::{Error, Result};
 pub use location::{CheckpointRoots, FileInfo, INVITATION, Location, Upload, interrupt};
@@ -20,3 +21,4 @@ pub use lock::WriteLock;
 pub use manifest::Checkpoint;
 pub use moment::TableMoment;
 pub use service::{PrimaryReplica, TransferService};
+pub use surplus::{Census, Surplus};

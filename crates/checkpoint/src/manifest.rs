@@ -17,8 +17,8 @@ use bytes::Bytes;
 use embank_rows::{ShardSalt, TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TableStats, TimeLags};
 use embank_wire::{
-    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, SlackWatch,
-    Staleness, frame,
+    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Namespace, Retention, RetentionCounts,
+    SlackWatch, Staleness, frame,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -69,6 +69,9 @@ pub struct Checkpoint {
     /// The teams' tokens that its cluster had revoked.
     #[serde(default, skip_serializing_if = "embank_wire::Revocations::is_empty")]
     pub revocations: embank_wire::Revocations,
+    /// The namespace whose names its tables have. Release 0.5 and earlier did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<Namespace>,
 }
 
 /// A table in a checkpoint.
@@ -252,9 +255,15 @@ impl Checkpoint {
         latest_first: impl Iterator<Item = Result<Self>>,
         wanted: Option<&[&str]>,
     ) -> Result<Vec<Self>> {
-        let (mut found, mut names) = (Vec::new(), BTreeSet::new());
+        let (mut found, mut names) = (Vec::<Self>::new(), BTreeSet::new());
         for checkpoint in latest_first {
             let mut checkpoint = checkpoint?;
+            // Another namespace's save has failed before this location had an owner.
+            if let Some(owner) = found.first().and_then(|it| it.namespace.as_ref())
+                && checkpoint.namespace.as_ref().is_some_and(|it| it != owner)
+            {
+                continue;
+            }
             checkpoint.tables.retain(|table| names.insert(table.name.clone()));
             let is_partial = checkpoint.is_partial;
             if found.is_empty() || !checkpoint.tables.is_empty() {
@@ -287,7 +296,7 @@ impl Checkpoint {
             serde_json::from_str(envelope.checkpoint.get()).map_err(|why| why.to_string())?;
         let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
         for SavedTable { id, name, spec, .. } in &checkpoint.tables {
-            embank_wire::Namespace::check_path(name)
+            Namespace::check_path(name)
                 .and(spec.check())
                 .map_err(|why| format!("table {name:?}: {}", why.0))?;
             if !(names.insert(name) && ids.insert(id)) {
@@ -587,6 +596,7 @@ mod tests {
         Checkpoint {
             is_partial: false,
             revocations: Default::default(),
+            namespace: None,
             id: 1,
             created: 0,
             cluster: ClusterId(1),

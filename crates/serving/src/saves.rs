@@ -6,7 +6,7 @@ use embank_checkpoint::export::version::ServedTable;
 use embank_checkpoint::export::{Dtype, StoredRow};
 use embank_checkpoint::manifest::SavedTable;
 use embank_checkpoint::row_file::{self, Block};
-use embank_checkpoint::{Checkpoint, Location};
+use embank_checkpoint::{Census, Checkpoint, Location, Surplus};
 use embank_shard::RowBlock;
 use embank_wire::Result;
 
@@ -42,11 +42,14 @@ pub fn read_checkpoint(
     let by_id =
         BTreeMap::from_iter(chosen.iter().zip(&tables).map(|(saved, table)| (saved.id, (saved.spec, table))));
 
+    let surplus = surplus_of(location, checkpoint)?;
     for_each_shard(Some(location), selection.part.shards(checkpoint.shards.len()), |shard| {
-        checkpoint.shards[shard].files.iter().try_for_each(|file| {
+        let files = &checkpoint.shards[shard].files;
+        files.iter().zip((0..files.len()).rev()).try_for_each(|(file, depth)| {
             row_file::read_blocks(location, file, |id, block| {
                 location.check_interrupt()?;
-                let Some((spec, table)) = by_id.get(&id) else { return Ok(()) };
+                let counts = surplus.counted_files(id).is_none_or(|counted| depth < counted);
+                let Some((spec, table)) = by_id.get(&id).filter(|_| counts) else { return Ok(()) };
                 let mut change = table.change(shard, false);
                 match block {
                     Block::Removed(ids) => change.remove(ids),
@@ -66,4 +69,12 @@ pub fn read_checkpoint(
         })
     })?;
     Ok(tables)
+}
+
+fn surplus_of(location: &Location, checkpoint: &Checkpoint) -> Result<Surplus> {
+    if !Surplus::is_possible(checkpoint) {
+        return Ok(Surplus::default());
+    }
+    let take = |shard| Census::take(location, checkpoint, shard, &|_| location.check_interrupt());
+    Surplus::find(location, checkpoint, &for_each_shard(Some(location), 0..checkpoint.shards.len(), take)?)
 }

@@ -29,6 +29,11 @@ impl Namespace {
         &self.0
     }
 
+    /// How many names it has.
+    pub fn depth(&self) -> usize {
+        self.0.split_terminator('/').count()
+    }
+
     /// Whether `other` is this one, or lies below it.
     pub fn includes(&self, other: &Self) -> bool {
         self == other || self.relative(&other.0).is_some()
@@ -70,6 +75,29 @@ impl Namespace {
             "a namespace is up to {MAX_BYTES} bytes of names with slashes between them, such as exp/1234. Each name has \
              letters, digits, '_', '-' and '.', and begins with none of the last two"
         )))
+    }
+}
+
+impl TableInfo {
+    /// The token for the hidden tables of a load in this `namespace`. Below the root it ends in the namespace's depth, so
+    /// that whoever sees one of them knows whose load it is.
+    pub fn load_token(random: u64, namespace: &Namespace) -> String {
+        match namespace.depth() {
+            0 => format!("{random:016x}"),
+            depth => format!("{random:016x}.{depth}"),
+        }
+    }
+
+    /// The [depth](Namespace::depth) of the namespace whose restore or import is filling it, if it is hidden.
+    pub fn loaders_depth(&self) -> Option<usize> {
+        let (_, token) = self.name.split_once(' ')?;
+        let depth = token.trim_end_matches(')').rsplit_once('.');
+        Some(depth.and_then(|(_, depth)| depth.parse().ok()).unwrap_or(0))
+    }
+
+    /// Whether it is being filled by a restore in a namespace above this one, which may have tables that this cannot see.
+    pub fn is_restored_from_above(&self, namespace: &Namespace) -> bool {
+        self.heartbeats > 0 && self.loaders_depth().is_some_and(|it| it < namespace.depth())
     }
 }
 

@@ -64,6 +64,7 @@ fn sound(files: u64) -> Vec<u8> {
     let link = |position| ChainFile { file: file("", &[]), position: LogIndex(position), mark: Mark(0) };
     let init = Init::default_for("t");
     let version = Version {
+        namespace: None,
         number: files,
         previous: None,
         id: files,

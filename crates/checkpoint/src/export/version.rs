@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use embank_rows::{Init, MAX_DIM, ShardSalt, TableId, mix};
 use embank_wire::transfer::RowFile;
-use embank_wire::{ClusterId, History, LogIndex, Mark};
+use embank_wire::{ClusterId, History, LogIndex, Mark, Namespace};
 use serde::{Deserialize, Serialize};
 
 use super::Dtype;
@@ -64,6 +64,9 @@ pub struct Version {
     pub dense: Option<RowFile>,
     /// Each shard's chain: a file of all its rows, and then files of the changes since the one before.
     pub shards: Vec<Vec<ChainFile>>,
+    /// The namespace whose names its tables have. Release 0.5 and earlier did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<Namespace>,
 }
 
 /// What a reader has to know of a table.

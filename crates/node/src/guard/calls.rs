@@ -61,9 +61,25 @@ impl Guard {
                 "the new catalog has names or ids that are not this namespace's".into(),
             ));
         }
+        self.check_loads(&next, now, &own)?;
         next.tables.extend(others.into_iter().cloned());
         next.tables.sort_by_key(|table| table.id);
         Ok(Some(next))
+    }
+
+    /// Refuses a `next` catalog that would spoil a restore from further up, or pass the caller's load off as one.
+    fn check_loads(&self, next: &Catalog, now: &Catalog, own: &[&TableInfo]) -> Result<(), Error> {
+        let namespace = &self.permit.namespace;
+        if own.iter().any(|&it| it.is_restored_from_above(namespace) && next.table(it.id) != Some(it)) {
+            return Err(Error::Denied(format!(
+                "a restore from above the namespace {namespace} is filling that table: wait until it has ended"
+            )));
+        }
+        let is_from_above = |it: &TableInfo| it.loaders_depth().is_some_and(|it| it < namespace.depth());
+        if next.tables.iter().any(|it| is_from_above(it) && now.table(it.id) != Some(it)) {
+            return Err(Error::Denied("the new catalog has a load that is not this namespace's".into()));
+        }
+        Ok(())
     }
 
     /// Puts a worker's `report` in the cluster's terms, and leaves out what it has no say in.

@@ -16,7 +16,7 @@ pub(crate) struct ByteLimits {
 }
 
 struct Limit {
-    /// The tables of the namespace and of all below it, hidden ones too.
+    /// The tables of the namespace and of all below it, hidden ones too, unless the root's restore is filling those.
     tables: TableSet,
     share_bytes: u64,
     /// Writes that can add this much need no new count, which takes a look at every table.
@@ -27,6 +27,7 @@ impl ByteLimits {
     pub fn new(map: &ClusterMap) -> Self {
         let limits = map.byte_limits.iter().map(|(namespace, bytes)| {
             let tables = map.catalog.tables.iter().filter(|table| namespace.relative(&table.name).is_some());
+            let tables = tables.filter(|table| namespace.is_root() || table.loaders_depth() != Some(0));
             let share_bytes = bytes / u64::from(map.settings.shards);
             Limit { tables: tables.map(|table| table.id).collect(), share_bytes, uncounted_bytes: 0 }
         });

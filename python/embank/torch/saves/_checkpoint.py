@@ -124,7 +124,8 @@ def save(
             rows. The rows outlive the trainers, so that is enough to resume with ``"skip ahead"``. It
             replaces only earlier saves of its own kind.
         tables_url: Another place for the rows than ``folder/tables``. Other folders' saves may need what is
-            there, so old checkpoints stay until you call :func:`embank.prune_checkpoints`.
+            there, so old checkpoints stay until you call :func:`embank.prune_checkpoints`. It belongs to one
+            namespace.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:

@@ -307,6 +307,8 @@ class SaveFolder:
         marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{save.token}(-\d+)*", it)]
         for name in [manifest] * (manifest in names) + [save.dense_file, *marks, begun]:
             self._files.remove(name)
+        if url := about.get("tables_url"):  # A prune there need no longer keep its rows.
+            _native.Files(url).remove(f"saved-{about['checkpoint']}")
         return True
 
     def _remove_old_save(self, save: Entry) -> None:

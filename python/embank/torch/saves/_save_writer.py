@@ -168,7 +168,7 @@ class SaveWriter:
         return False
 
     def _tidy_up(self) -> None:
-        """Withdraws the save if a roll-back has undone its step. If not, removes those that it replaces."""
+        """Withdraws the save if it is undone or in another's folder. If not, removes those it replaces."""
         try:
             listing = self._listing()
         except embank.FileError as error:
@@ -176,9 +176,12 @@ class SaveWriter:
             return
         run = run_at(self._client, self._url)
         for own in (it for it in listing.complete if it.token == self._token and not it.damage):
-            if own.rank.epoch < listing.epoch:
-                self._folder.withdraw(self._number, self._token)
+            try:
+                self._saver.refuse_other_namespace(listing)  # Both may have found the folder without a save.
                 refuse_earlier_epoch(own.rank.epoch, listing, self._url)
+            except embank.Conflict:
+                self._folder.withdraw(self._number, self._token)
+                raise
             self._warn_of_rivals(own, listing)
             self._folder.prune(
                 own, listing, self._keep, run.last_save if self._spares_last else None, self._saver

@@ -1,8 +1,8 @@
 """What one program knows about a folder of saves: its epoch, its step, and which saves it may delete.
 
-A folder belongs to the namespace of its saves, but to no one program. A program deletes only its own saves
-and those that it found when it resumed, so no order of pauses and restarts lets it destroy work that it has
-not seen. Here a program is a client.
+A folder belongs to the namespace of its finished saves, but to no one program. A program deletes only its own
+saves and those that it found when it resumed, so no order of pauses and restarts lets it destroy work that it
+has not seen. Here a program is a client.
 """
 
 from __future__ import annotations
@@ -107,7 +107,7 @@ class Saver:
         self, listing: Listing, step: int, seats: list[list[Any]], *, overwrite: bool, is_counted: bool
     ) -> dict[str, Any]:
         """Returns a new save's place in the order, or raises if the caller has probably made a mistake."""
-        self._refuse_other_namespace(listing)
+        self.refuse_other_namespace(listing)
         if overwrite:
             self._take_over(listing, next_epoch(listing))
             self.unmoved = []
@@ -144,8 +144,8 @@ class Saver:
         is_as_found = save.token in self._found and (self._found[save.token] or not save.is_complete)
         return is_as_found or self.has_made(save)
 
-    def _refuse_other_namespace(self, listing: Listing) -> None:
-        for save in (it for it in reversed(listing.entries) if it.about):  # Damage may have left nothing.
+    def refuse_other_namespace(self, listing: Listing) -> None:
+        for save in (it for it in reversed(listing.complete) if it.about):  # Damage may have left nothing.
             if (owner := save.about.get("namespace", _ROOT)) != self._namespace:
                 raise Conflict(
                     f"{self.url} holds {save} of the namespace {owner!r}, and this client is in "

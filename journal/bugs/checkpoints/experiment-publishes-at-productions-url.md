@@ -1,0 +1,23 @@
+# An experiment could publish at production's URL
+
+A review of 0.5 found it.
+
+## How it showed
+
+Production's scorers then loaded the experiment's version.
+
+## The cause
+
+A version did not record its namespace.
+
+## The fix
+
+[A location belongs to one namespace](../../design/a-location-has-one-namespace.md).
+
+## What it cost
+
+A model that moves to another namespace needs a new URL.
+
+## The test
+
+`test_another_namespace_publishes_no_version` in `tests/checkpoints/test_namespaces.py`.

@@ -1,0 +1,305 @@
+"""A location belongs to one namespace, and no team's restore gets in the way of the operator's.
+
+`shared-by-0.5.zip` has five checkpoints that release 0.5 took at one URL. The second and the fifth are of the
+namespace `exp`, and the others of the whole cluster. Before the third, `ads` lost 20 rows and got 10 of them
+back, but the files of the third and the fourth still have all the old ones.
+"""
+
+import json
+import shutil
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import embank
+import embank.serving
+import embank.torch
+from harness import NO_CACHE, Cluster, run_embank, wait_until
+from harness.faulty_s3 import FaultyS3
+from harness.process import PATIENCE_S
+from harness.wire import crc32c
+
+IDS = np.arange(200)
+SPOILT_ADS = [0] * 10 + [5] * 10 + [2] * 170 + [3] * 10
+Connect = Callable[[str | None], embank.Client]
+
+
+@pytest.fixture
+def s3(monkeypatch: pytest.MonkeyPatch) -> Iterator[FaultyS3]:
+    with FaultyS3() as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def connect() -> Iterator[Connect]:
+    with ExitStack() as stack:
+        address = stack.enter_context(embank.local(shards=3)).address
+        yield lambda it: stack.enter_context(embank.connect(address, namespace=it, cache=NO_CACHE))
+
+
+@pytest.fixture
+def shared(tmp_path: Path) -> Path:
+    shutil.unpack_archive(Path(__file__).with_name("shared-by-0.5.zip"), tmp_path / "shared")
+    return tmp_path / "shared"
+
+
+def filled(client: embank.Client, value: float, name: str = "ads") -> embank.Client:
+    table = client.table(name, 2, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+    table.overwrite(IDS, np.full((len(IDS), 2), value, np.float32))
+    return client
+
+
+def values(client: embank.Client, name: str = "ads") -> list[float]:
+    return client.table(name).read(IDS)[0][:, 0].tolist()
+
+
+def edit(manifest: Path, change: Callable[[dict[str, Any]], object]) -> None:
+    contents = json.loads(manifest.read_text())
+    change(contents["checkpoint"])
+    contents["checksum"] = crc32c(json.dumps(contents["checkpoint"]).encode())
+    manifest.write_text(json.dumps(contents))
+
+
+def as_of_last_release(url: Path) -> None:
+    for manifest in url.glob("checkpoint-*.json"):
+        edit(manifest, lambda it: it.pop("namespace", None))
+
+
+def prune_a_day_later(url: Path, keep: int) -> list[int]:
+    for hold in url.glob("restoring-*"):
+        hold.unlink()
+    return embank.prune_checkpoints(url, keep=keep)
+
+
+def save(client: embank.Client, folder: object, name: str = "ads", **options: Any) -> embank.Save:
+    return embank.torch.save(folder, {"model": embank.torch.Embedding(client.table(name))}, **options)
+
+
+PAIRS = [(None, "exp"), ("exp", None), ("exp/1", "exp/2")]
+
+
+@pytest.mark.parametrize("where", ["folder", "S3", "folder of 0.5"])
+@pytest.mark.parametrize(("owner", "other"), PAIRS)
+def test_another_namespace_adds_nothing_and_restores_only_what_it_names(
+    connect: Connect, s3: FaultyS3, tmp_path: Path, where: str, owner: str | None, other: str | None
+) -> None:
+    url = "s3://bucket/saved" if where == "S3" else tmp_path / "saved"
+    own, stranger = filled(connect(owner), 1), filled(connect(other), 2)
+    own.checkpoint(url)
+    if where.endswith("0.5"):
+        as_of_last_release(tmp_path / "saved")
+    with pytest.raises(embank.Conflict, match="a URL of its own"):
+        stranger.checkpoint(url)
+    with pytest.raises(embank.Conflict, match="a URL of its own"):
+        save(stranger, tmp_path / "saves", tables_url=str(url))
+    with pytest.raises(ValueError, match=r"--table (exp/)?ads=ads"):
+        stranger.restore(url, overwrite=True)
+    assert values(stranger) == [2] * 200 and [it.id for it in embank.list_checkpoints(url)] == [1]
+
+    stranger.restore(url, tables={"ads": "copy"})
+    filled(own, 3).restore(url, overwrite=True)
+    assert values(stranger, "copy") == values(own) == [1] * 200
+    assert own.checkpoint(url).id == 2
+
+
+@pytest.mark.parametrize(("owner", "other"), PAIRS)
+def test_another_namespace_publishes_no_version(
+    connect: Connect, tmp_path: Path, owner: str | None, other: str | None
+) -> None:
+    own, stranger = filled(connect(owner), 1), filled(connect(other), 2)
+    embank.serving.publish(tmp_path, [own.table("ads")])
+    with pytest.raises(embank.Conflict, match="a URL of its own"):
+        embank.serving.publish(tmp_path, [stranger.table("ads")])
+    assert embank.serving.Reader(tmp_path).lookup([7]).tolist() == [[1, 1]]
+
+
+@pytest.mark.parametrize("min_updates", [0, 2])
+def test_a_backup_that_the_last_release_spoilt_gives_its_own_rows(
+    connect: Connect, shared: Path, min_updates: int
+) -> None:
+    assert embank.verify_checkpoint(shared, 4).tables["ads"] == 190
+    (root := connect(None)).restore(shared, checkpoint=4, min_updates=min_updates)
+    assert values(root) == ([0] * 20 + SPOILT_ADS[20:] if min_updates else SPOILT_ADS)
+    if not min_updates:
+        assert values(root, "users") == [3] * 200 and values(connect("exp")) == [7] * 200
+
+
+def test_so_it_does_to_a_reader_and_after_a_prune(connect: Connect, shared: Path) -> None:
+    assert embank.prune_checkpoints(shared, keep=1) == [1, 2, 3], "the namespace's replaces no whole one"
+    (shared / "checkpoint-000005.json").unlink()
+    assert embank.serving.Reader(shared, table="ads").lookup(IDS)[:, 0].tolist() == SPOILT_ADS
+    (root := connect(None)).restore(shared)
+    assert values(root) == SPOILT_ADS
+
+
+def test_a_location_that_the_last_release_shared_stays_the_clusters(connect: Connect, shared: Path) -> None:
+    root, team = connect(None), connect("exp")
+    for tables in None, ["ads"]:
+        with pytest.raises(ValueError, match="--checkpoint 4"):
+            root.restore(shared, tables=tables)
+    for other in team, connect("secret"):
+        with pytest.raises(ValueError, match="name the tables"):
+            other.restore(shared, checkpoint=4)
+    team.restore(shared)
+    assert values(team) == [7] * 200
+    with pytest.raises(embank.Conflict, match="a URL of its own"):
+        team.checkpoint(shared)
+    assert filled(root, 1).checkpoint(shared).id == 6
+
+
+def test_no_checkpoint_builds_on_one_that_names_no_namespace(connect: Connect, tmp_path: Path) -> None:
+    first = (root := filled(connect(None), 1)).checkpoint(tmp_path)
+    as_of_last_release(tmp_path)
+    assert root.checkpoint(tmp_path).bytes_written == first.bytes > root.checkpoint(tmp_path).bytes_written
+
+
+@pytest.mark.parametrize("count", ["rows", "versions"])
+def test_verify_counts_as_a_restore_does(connect: Connect, shared: Path, count: str) -> None:
+    edit(shared / "checkpoint-000004.json", lambda it: it["tables"][0].update({count: 195}))
+    with pytest.raises(embank.FileDamaged, match="cannot be restored"):
+        embank.verify_checkpoint(shared, 4)
+    with pytest.raises(embank.FileDamaged, match="cannot be restored"):
+        connect(None).restore(shared, checkpoint=4)
+
+
+def test_a_prune_keeps_each_tables_latest_finished_save(connect: Connect, tmp_path: Path) -> None:
+    root, url = filled(filled(connect(None), 1), 2, "users"), tmp_path / "rows"
+    finished = save(root, tmp_path / "ads", tables_url=str(url))
+    embank.torch.save_tables(embank.torch.Embedding(root.table("ads")), url)  # As a killed save leaves.
+    for _ in range(3):
+        save(root, tmp_path / "users", "users", tables_url=str(url))
+    assert prune_a_day_later(url, keep=2) == [3]
+    assert root.restore(finished, overwrite=True).id == 1
+
+
+def test_and_each_namespaces_if_the_last_release_saved_them(connect: Connect, tmp_path: Path) -> None:
+    first, second, url = filled(connect("exp/1"), 1), filled(connect("exp/2"), 2), tmp_path / "rows"
+    only = save(first, tmp_path / "first", tables_url=str(url))
+    first.drop_namespace()
+    as_of_last_release(url)
+    for _ in range(3):
+        save(second, tmp_path / "second", tables_url=str(url))
+    assert prune_a_day_later(url, keep=1) == [2, 3]
+    first.restore(only, tables=["ads"])
+    assert values(first) == [1] * 200
+
+
+def test_but_not_one_that_its_folder_has_replaced(connect: Connect, tmp_path: Path) -> None:
+    root, url = filled(connect(None), 1), tmp_path / "rows"
+    save(root, tmp_path / "saves", tables_url=str(url))
+    as_of_last_release(url)
+    save(root, tmp_path / "saves", tables_url=str(url))
+    assert prune_a_day_later(url, keep=1) == [1]
+
+
+@pytest.mark.parametrize("failing", [".rows", "save-000001.json"])
+def test_a_save_that_failed_claims_no_folder(connect: Connect, s3: FaultyS3, failing: str) -> None:
+    own, stranger, url = filled(connect("prod"), 1), filled(connect("exp"), 2), "s3://bucket/saves"
+    s3.fault = lambda method, key, _: 403 if method in ("PUT", "POST") and key.endswith(failing) else None
+    with pytest.raises(embank.FileError):
+        save(stranger, url)
+    s3.fault = lambda *_: None
+    saved = save(own, url)
+    filled(own, 3).restore(saved, overwrite=True)
+    assert values(own) == [1] * 200
+
+
+def test_of_two_namespaces_that_find_a_folder_empty_only_one_saves(connect: Connect, s3: FaultyS3) -> None:
+    own, stranger, url = filled(connect("prod"), 1), filled(connect("exp"), 2), "s3://bucket/saves"
+
+    def refused_save() -> None:
+        with pytest.raises(embank.Conflict):
+            save(stranger, url)
+
+    with held_up(s3, "PUT", "save-000001.json", refused_save):
+        saved = save(own, url)
+    assert embank.saves(url) == [saved]
+    save(own, url)
+
+
+@contextmanager
+def held_up(s3: FaultyS3, method: str, ending: str, call: Callable[[], object]) -> Iterator[None]:
+    """Holds a `call` up at its first such request, and at the end sees it through."""
+    is_stuck, is_over = threading.Event(), threading.Event()
+
+    def fault(its_method: str, key: str, stage: str) -> None:
+        if its_method == method and key.endswith(ending) and not is_stuck.is_set():
+            is_stuck.set()
+            is_over.wait()
+
+    s3.fault = fault
+    with ThreadPoolExecutor() as pool:
+        outcome = pool.submit(call)
+        try:
+            assert is_stuck.wait(PATIENCE_S)
+            yield
+        finally:
+            is_over.set()
+        outcome.result()
+
+
+@pytest.mark.parametrize("act", ["restores", "imports", "drops its namespace"])
+def test_the_clusters_restore_goes_on_while_a_team(
+    connect: Connect, s3: FaultyS3, tmp_path: Path, act: str
+) -> None:
+    root, team, url = filled(connect(None), 1), filled(connect("exp"), 2), "s3://bucket/saved"
+    root.checkpoint(url)
+    filled(team, 3).checkpoint(tmp_path)
+    acts: dict[str, Callable[[], object]] = {
+        "restores": lambda: team.restore(tmp_path, overwrite=True),
+        "imports": lambda: team.import_table("ads", [[3.0]] * 200, optimizer=embank.Sgd(1.0), overwrite=True),
+        "drops its namespace": team.drop_namespace,
+    }
+    filled(root, 4)
+    with ThreadPoolExecutor() as pool:
+        with held_up(s3, "GET", ".rows", lambda: root.restore(url, overwrite=True)):
+            wait([teams := pool.submit(acts[act])], timeout=1)
+        teams.result()
+    assert values(connect(None)) == [1] * 200
+    assert values(connect("exp")) == [2 if act.startswith("drops") else 3] * 200
+
+
+def test_a_teams_restore_holds_up_no_checkpoint_of_the_cluster(
+    connect: Connect, s3: FaultyS3, tmp_path: Path
+) -> None:
+    root, team, url = filled(connect(None), 1), filled(connect("exp"), 2), "s3://bucket/saved"
+    root.checkpoint(tmp_path)
+    team.checkpoint(url)
+    team.drop_namespace()
+    with ThreadPoolExecutor() as pool, held_up(s3, "GET", ".rows", lambda: team.restore(url)):
+        assert list(pool.submit(root.checkpoint, tmp_path).result(PATIENCE_S).tables) == ["ads"]
+
+
+def test_a_teams_limit_does_not_count_the_clusters_restore(connect: Connect, tmp_path: Path) -> None:
+    root, team = connect(None), connect("video")
+    team.import_table("ads", np.ones((60_000, 64), np.float32), optimizer=embank.Sgd(1.0))
+    assert run_embank("namespace", "limit", root.address, "video", "18MiB").returncode == 0
+    root.checkpoint(tmp_path / "all")
+    team.checkpoint(tmp_path / "own")
+    with pytest.raises(embank.Full, match="namespace"):
+        team.restore(tmp_path / "own", overwrite=True)
+    assert root.restore(tmp_path / "all", overwrite=True).tables == {"video/ads": 60_000}
+
+
+def test_a_restore_into_an_empty_namespace_checks_for_room(connect: Connect, tmp_path: Path) -> None:
+    url = tmp_path / "model"
+    filled(connect("exp"), 1).checkpoint(url)
+    edit(url / "checkpoint-000001.json", lambda it: it["tables"][0].update(rows=10**12))
+    with (
+        Cluster(tmp_path / "cluster", 1, 1) as cluster,
+        embank.connect(cluster.address, namespace="prod") as prod,
+        embank.connect(cluster.address, namespace="exp") as team,
+    ):
+        filled(prod, 1)
+        wait_until(lambda: all(it["usage"] for it in prod.status()["servers"]), "the server has reported")
+        with pytest.raises(embank.Full, match="beside the live tables"):
+            team.restore(url)
