@@ -15,6 +15,8 @@ use crate::row_file::OnProgress;
 use crate::{Error, Result};
 
 const BLOCKS_PER_CHUNK: usize = 4;
+/// So many removed ids count as one block, however many log entries have removed them.
+const REMOVED_PER_BLOCK: usize = 16 << 10;
 
 /// While its shard is being trained, a gentle job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
@@ -254,8 +256,14 @@ impl SnapshotReader {
         }
         let mut chunk = RowChunk { dropped: self.snapshot.leave_out_dropped(shard), ..RowChunk::default() };
         for _ in 0..BLOCKS_PER_CHUNK {
-            if let Some(removed) = self.snapshot.next_removed() {
-                chunk.removed.push(removed);
+            let mut removed = 0;
+            while removed < REMOVED_PER_BLOCK
+                && let Some((table, ids)) = self.snapshot.next_removed()
+            {
+                removed += ids.len().max(1);
+                chunk.removed.push((table, ids));
+            }
+            if removed > 0 {
                 continue;
             }
             match shard.next_rows(&self.snapshot).map_err(snapshot_error)? {
@@ -274,9 +282,9 @@ impl SnapshotReader {
 #[cfg(test)]
 mod tests {
 
-    use embank_rows::{ShardId, TableId};
+    use embank_rows::{Init, Optimizer, RowId, ShardId, TableId, TableSpec};
     use embank_shard::{LogEntry, Round, ShardConfig};
-    use embank_wire::Refusal;
+    use embank_wire::{Catalog, Refusal, TableInfo};
 
     use super::*;
 
@@ -294,6 +302,22 @@ mod tests {
         fn undelivered_times(&self, tables: &[TableId]) -> Option<Vec<Duration>> {
             Some(vec![Duration::ZERO; tables.len()])
         }
+    }
+
+    #[test]
+    fn the_removals_of_many_log_entries_come_in_one_chunk() {
+        let (primary, id) = (Mutex::new(Shard::new(ShardConfig::new(ShardId(0), 1, 0))), TableId(1));
+        let table = TableInfo::new(id, "ads".into(), TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros));
+        let catalog = Catalog { revision: 1, last_table: id, tables: vec![table], ..Default::default() };
+        primary.submit(LogEntry::Catalog(catalog)).unwrap();
+        let since = primary.lock().applied();
+        for row in (0..1000).map(RowId) {
+            let (cause, cutoff) = Default::default();
+            primary.submit(LogEntry::Remove { table: id, ids: vec![row], cause, cutoff }).unwrap();
+        }
+        let snapshot = primary.lock().snapshot(&[(id, since)]).unwrap();
+        let mut reader = SnapshotReader::new(snapshot, primary.lock().applied(), Pace::Gentle);
+        assert_eq!(reader.take(&primary.lock()).unwrap().removed.len(), 1000);
     }
 
     #[test]
