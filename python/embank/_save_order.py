@@ -169,6 +169,11 @@ class Listing:
             )
         return latest
 
+    def is_undone(self, save: Entry) -> bool:
+        """Whether a job has rolled back to a save from before this one."""
+        moved = (it for it in self.complete if it.number in self._moved and it.rank.epoch > save.rank.epoch)
+        return any(_first_rank(it) < _first_rank(save) for it in moved)
+
     def rivals(self, save: Entry) -> list[Trainer]:
         """Return the programs that may have taken the place of this save's, and trained the rows it holds.
 
@@ -227,6 +232,11 @@ class Listing:
 def is_colleagues(save: Entry, seats: list[list[Any]]) -> bool:
     """Whether a program with these seats has been another trainer in the job and term of that save."""
     return _share_a_term(save.about.get("seats", [])[-1:], seats)
+
+
+def _first_rank(save: Entry) -> Rank:
+    """Its rank before any roll-back moved it."""
+    return save.rank._replace(epoch=save.about.get("epoch", 0))
 
 
 def _share_a_term(seats: list[list[Any]], others: list[list[Any]]) -> bool:

@@ -104,6 +104,16 @@ def test_such_a_save_does_not_count_towards_keep(client, tmp_path):
     assert steps_in(tmp_path) == [1, 3] and len(embank.list_checkpoints(last.tables_url)) == 2
 
 
+def test_nor_does_it_push_out_an_older_good_one(client, tmp_path):
+    job = Counting(client, "ads")
+    saves = [step_and_save(job, tmp_path, step, keep=4) for step in (1, 2, 3, 4)]
+    roll_back(saves[1], job.state)
+    step_and_save(job, tmp_path, 5, keep=4)
+    assert steps_in(tmp_path) == [1, 4, 2, 5]
+    step_and_save(job, tmp_path, 6, keep=4)
+    assert steps_in(tmp_path) == [1, 2, 5, 6]
+
+
 def fail_after_the_rows(job, folder, error, **options):
     def write_a_part(self, number, *_):
         (folder / f"save-{number:06}.pt").write_bytes(b"PK")

@@ -116,7 +116,7 @@ def save(
             that are there count towards ``keep``, and any program that still saves there gets ``Conflict``.
             So of several trainers that each save, only the first may pass it.
         keep: How many of this program's saves with tables stay in the folder, this one included. Those that
-            it found when it resumed count as its own.
+            it found when it resumed count as its own. Those that a roll-back has undone go first.
         drain: Turn it off to leave out the gradients that hosts hold back, which a roll-back then loses.
             The save is quicker, and the job gives the bits of one that never saved. Jobs of one host, and
             free-running ones, flush in any case.

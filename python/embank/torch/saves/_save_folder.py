@@ -394,13 +394,14 @@ def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Ent
     """The saves to prune once the program's ``own`` new save is complete.
 
     A save with rows goes when ``keep`` saves with rows outrank it, and one without rows when any save does.
+    Here the saves that a roll-back has undone rank below all others.
     Only the saves that the program may delete count, so that another program's cannot push out its own. If
     another program may have replaced this one, the saves from before that program's first step stay, since
     the rows of this program's later saves include the other's steps.
     """
     needless, higher, higher_with_rows = [], 0, 0
     sound = max((it.began[0] for it in listing.rivals(own)), default=-1)
-    for save in filter(saver.may_delete, reversed(listing.entries)):
+    for save in filter(saver.may_delete, sorted(reversed(listing.entries), key=listing.is_undone)):
         is_outranked = save.number > sound and (higher_with_rows >= keep if save.has_rows else higher > 0)
         has_failed = not save.is_complete and (saver.has_made(save) or "is_called_off" in save.about)
         if (is_outranked or has_failed) and save.number < own.number and (own.has_rows or not save.has_rows):
