@@ -211,3 +211,14 @@ def test_a_hold_ages_by_the_stores_clock(monkeypatch):
         store.objects["run/restoring-000001-00000002.0123abcd"], store.answer = b"", answer
         assert embank.prune_checkpoints("s3://bucket/run", keep=1) == []
         store.shutdown()
+
+
+@pytest.mark.parametrize("source", ["its own URL", "another"])
+def test_a_whole_restore_from_the_wrong_url_leaves_the_last_good_checkpoint(client, tmp_path, source):
+    client.checkpoint(tmp_path / "another")
+    train(client, 2, IDS[:100])
+    client.checkpoint(url := tmp_path / "its own URL")
+    client.restore(tmp_path / source, overwrite=True)
+    train(client, 3, IDS[:100])
+    client.checkpoint(url)
+    assert embank.prune_checkpoints(url, keep=1) == ([] if source == "another" else [1])

@@ -9,6 +9,7 @@ import pytest
 from earlier.write_unfinished import ROWS, add_one
 
 import embank
+import embank.torch
 from embank.serving import Reader
 from harness import NO_CACHE, Cluster
 
@@ -58,3 +59,19 @@ def test_closed_tables_fail_checkpoints_until_they_are_restored(
     cluster.start_all()
     assert values(client, "heir", "closed", "new", "imported") == [2, 2, 1, 1]
     assert len(client.checkpoint(tmp_path / "later").tables) == len(client.status()["tables"]) == 4
+
+
+def test_a_timer_keeps_the_checkpoint_that_a_closed_tables_restore_wanted(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    for _ in range(2):
+        embank.torch.save_tables(embank.torch.Embedding(client.table("heir")), url)
+    for hold in url.glob("restoring-*"):
+        hold.unlink()
+    wanted = embank.list_checkpoints(url)[-2].id
+    (hold := url / f"restoring-{wanted:06}-00000001.0123abcd").touch()
+    with pytest.raises(embank.Unavailable, match="is closed"):
+        client.checkpoint(url)
+    hold.unlink()  # As it expires.
+    assert wanted not in embank.prune_checkpoints(url, keep=1)

@@ -111,9 +111,13 @@ impl Transfers {
             self.control.call(embank_wire::control::Call::ProveOperator)?;
         }
         // Before any wait: that for a lost shard ends when its loss is accepted.
-        let last_loss = self.catalog()?.last_loss;
+        let Catalog { last_loss, tables, .. } = self.catalog()?;
         let is_direct = !options.relay && self.is_direct(location)?;
         location.with_write_lock(self.pool.interrupted, |lock| {
+            // The restore that has left a table closed is yet to be repeated, however long ago it failed.
+            if tables.iter().any(TableInfo::is_closed) {
+                location.held_checkpoints()?.into_iter().try_for_each(|id| location.hold(id))?;
+            }
             let (mut taken, mut restores) = (None, 0);
             loop {
                 let (latest, catalog) = (manifest::ids(location)?.last().copied(), self.catalog_for(needed)?);
@@ -360,6 +364,7 @@ impl Save<'_> {
     fn hold_unless_superseded(&self, earlier: &Earlier<'_>, new: &Checkpoint) -> Result<()> {
         let Earlier { checkpoint: earlier, is_ahead } = earlier;
         let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
+        let is_from_elsewhere = new.history > earlier.history && self.is_restored_from_elsewhere(earlier)?;
         let replaced = BTreeSet::from_iter(earlier.tables.iter().filter_map(|old| {
             let it = successor(old).filter(|it| it.id != old.id)?;
             let is_overwritten =
@@ -372,6 +377,9 @@ impl Save<'_> {
         let why = if is_ahead.load(Relaxed) || new.history < earlier.history {
             self.location.hold(id)?;
             "it has updates that the cluster lacks".to_owned()
+        } else if is_from_elsewhere {
+            self.location.hold(id)?;
+            "its tables have been restored from another URL, or only in part".to_owned()
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
             self.location.hold(id)?;
             format!("its table {:?} has been dropped, or is not the saving job's", table.name)
@@ -394,6 +402,27 @@ impl Save<'_> {
             self.location
         );
         Ok(())
+    }
+
+    /// Whether a restore has replaced any table of `earlier` with other rows than those of a checkpoint here.
+    fn is_restored_from_elsewhere(&self, earlier: &Checkpoint) -> Result<bool> {
+        let successors = earlier
+            .tables
+            .iter()
+            .filter_map(|old| self.catalog.named(&old.name).map(|it| it.id).filter(|&id| id != old.id));
+        let stats = match self.transfers.table_stats(&Vec::from_iter(successors)) {
+            Err(Error::Refused(Cause::TableDropped { .. })) => return Ok(true),
+            stats => stats?,
+        };
+        let mut origins =
+            BTreeSet::from_iter(stats.iter().map(|it| it.origin.checkpoint).filter(|&it| it != 0));
+        let mut checkpoints = readable(self.location)?;
+        while !origins.is_empty()
+            && let Some(checkpoint) = checkpoints.next()
+        {
+            origins.remove(&checkpoint?.identity());
+        }
+        Ok(!origins.is_empty())
     }
 
     fn write_passes(&mut self, created: u64, needs_all: bool) -> Result<Checkpoint> {

@@ -10,8 +10,11 @@
 //! - its restore left out a table that the cluster lacks;
 //! - it is the last of another cluster, or the last before an accepted loss, or has updates that the cluster's disks
 //!   lack;
+//! - it is the last before the cluster was restored from another location;
 //! - it is the last before a table was dropped, closed or replaced. A table that is imported again and again, with at least
 //!   half of its rows, holds only one a day. `embank.torch.save` holds none in its own folder.
+//!
+//! While release 0.3 has left a table closed, each attempt at a checkpoint renews all holds.
 //!
 //! A restore adds its hold and then looks for the manifest. A prune removes the manifest and then looks for holds, before
 //! it removes any rows. So of two that race, either the restore fails before it begins, or the prune puts the manifest back.
