@@ -2,6 +2,8 @@
 //!
 //! A host holds a row's updates for some steps, however long those take. So seconds are the wrong measure: any stall would
 //! make a row in steady use look idle. The [`Odometer`] counts the rows that pushes bring the table, and no clock moves it.
+//!
+//! It starts at a restore or a first limit. Of the training before that, the rows themselves are the record: see [`Idleness`].
 
 use embank_store::RowHeader;
 use embank_wire::{LogIndex, Push};
@@ -37,20 +39,6 @@ impl Odometer {
         self.rows = self.rows.saturating_add(rows);
     }
 
-    /// One more than the rows that have been pushed since a row last changed, those of its own entry included.
-    ///
-    /// A row from before the start, as a restored one is, has only an age in seconds. For it the count is extended
-    /// backwards, at the average pace since the start.
-    #[inline]
-    pub fn idleness(&self, ages: Ages<'_>, header: &RowHeader) -> f64 {
-        if let Some(rows) = self.rows_since(changed_at(header)) {
-            return rows + 1.0;
-        }
-        let running_ms =
-            self.marks.first().map_or(0, |&(start, _)| ages.aged_since(start).as_millis()) as f64;
-        (self.rows as f64 + 1.0) * ((ages.idle_ms(header).1 + 1.0) / (running_ms + 1.0)).max(1.0)
-    }
-
     #[inline]
     fn rows_since(&self, index: LogIndex) -> Option<f64> {
         let place = self.marks.partition_point(|&(marked, _)| marked <= index);
@@ -73,6 +61,45 @@ impl Odometer {
             }
         }
         self.marks.truncate(kept);
+    }
+}
+
+/// How many rows a table has been sent since each of its rows last changed, as of one moment.
+///
+/// For a row from before the odometer's start, that is the odometer's whole count, and one more for each other such row
+/// that changed after it. Ages only put those rows in order, so the length of a pause between them makes no difference.
+#[derive(Default)]
+pub(crate) struct Idleness {
+    odometer: Odometer,
+    /// The ages of the sampled rows from before the odometer's start, lowest first.
+    earlier_ages_ms: Vec<f64>,
+    /// How many rows each of those stands for.
+    rows_a_sample: f64,
+}
+
+impl Idleness {
+    /// It knows nothing of earlier rows until it has had [a sample](Self::take_sample).
+    pub fn new(odometer: Odometer) -> Self {
+        Self { odometer, ..Self::default() }
+    }
+
+    /// Takes a `sample` of a table that has so many `rows`.
+    pub fn take_sample(&mut self, ages: Ages<'_>, sample: &[RowHeader], rows: u64) {
+        let earlier = sample.iter().filter(|row| self.odometer.rows_since(changed_at(row)).is_none());
+        self.earlier_ages_ms = earlier.map(|row| ages.idle_ms(row).1).collect();
+        self.earlier_ages_ms.sort_unstable_by(f64::total_cmp);
+        self.rows_a_sample = rows as f64 / sample.len().max(1) as f64;
+    }
+
+    /// One more than the rows that have been pushed since a row last changed, those of its own entry included.
+    #[inline]
+    pub fn of(&self, ages: Ages<'_>, header: &RowHeader) -> f64 {
+        let rows = self.odometer.rows_since(changed_at(header)).unwrap_or_else(|| {
+            let age_ms = ages.idle_ms(header).1;
+            let younger = self.earlier_ages_ms.partition_point(|&other_ms| other_ms < age_ms);
+            self.odometer.rows as f64 + younger as f64 * self.rows_a_sample
+        });
+        rows + 1.0
     }
 }
 

@@ -14,7 +14,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
 use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at, stamp_of};
-use crate::retention::odometer::Odometer;
+use crate::retention::odometer::Idleness;
 use crate::retention::pauses::Pauses;
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
@@ -55,7 +55,7 @@ pub struct Sweep {
     /// The time and the training as they were when the threshold was set. By later ones more and more rows would be beyond it.
     timeline: Timeline,
     pauses: Pauses,
-    odometer: Odometer,
+    idleness: Idleness,
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
     cutoff: LogIndex,
@@ -162,7 +162,7 @@ impl Shard {
             threshold: None,
             timeline: self.timeline.clone(),
             pauses: self.ages(id).pauses.clone(),
-            odometer: self.tables[&id.owner()].push_stats.odometer.clone(),
+            idleness: Idleness::new(self.tables[&id.owner()].push_stats.odometer.clone()),
             to_evict,
             cutoff,
             expired: Vec::new(),
@@ -186,7 +186,8 @@ impl Shard {
             });
         }
         let ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
-        let judge = |row| uselessness(table, ages, &sweep.odometer, sweep.began, row);
+        sweep.idleness.take_sample(ages, headers, table.row_count().into());
+        let judge = |row| uselessness(table, ages, &sweep.idleness, sweep.began, row);
         let mut sample = Vec::from_iter(headers.iter().map(judge));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
         let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
@@ -215,7 +216,7 @@ impl Shard {
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            let (idle, entries, _) = uselessness(table, first_ages, &sweep.odometer, sweep.began, &rarest);
+            let (idle, entries, _) = uselessness(table, first_ages, &sweep.idleness, sweep.began, &rarest);
             has_expired(&rarest) || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         }
     }
@@ -233,7 +234,7 @@ impl Shard {
         let has_expired = self.expiry_test(sweep.table, sweep.cutoff);
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         let is_useless = |row: &RowHeader| {
-            threshold.is_some_and(|it| uselessness(table, first_ages, &sweep.odometer, began, row) >= it)
+            threshold.is_some_and(|it| uselessness(table, first_ages, &sweep.idleness, began, row) >= it)
         };
         let (batch_rows, mut rows_left) = (BATCH_BYTES.div_ceil(table.row_bytes()) as usize, SLICE_ROWS);
         let Sweep { cursor, expired, evicted, to_evict, .. } = sweep;
@@ -342,7 +343,7 @@ fn latest_entry(last: LogIndex, is_old: impl Fn(LogIndex) -> bool) -> LogIndex {
 /// However small the write bound is, a popular row may be idle this many times as long as one that was seen once.
 const LEAST_FAVOUR: u32 = 64;
 
-/// The least that the [training](Odometer) between a row's uses can be, going by its last update.
+/// The least that the [training](Idleness) between a row's uses can be, going by its last update.
 ///
 /// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
 /// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
@@ -350,14 +351,14 @@ const LEAST_FAVOUR: u32 = 64;
 fn uselessness(
     table: &ShardTable,
     ages: Ages<'_>,
-    odometer: &Odometer,
+    idleness: &Idleness,
     now: LogIndex,
     header: &RowHeader,
 ) -> Uselessness {
     let held =
         RowUsage::of(header).occurrences().min(table.staleness.write_bound.max(LEAST_FAVOUR) as f32).max(1.0);
     (
-        odometer.idleness(ages, header) / f64::from(held),
+        idleness.of(ages, header) / f64::from(held),
         now.0.saturating_sub(changed_at(header).0),
         mix(header.id.0),
     )

@@ -404,6 +404,35 @@ fn a_wait_after_a_restore_costs_no_recurring_row_its_place_and_it_still_goes_onc
 }
 
 #[test]
+fn no_pause_before_a_restore_or_a_first_limit_changes_which_rows_are_evicted() {
+    let limit = Retention { max_rows: Some(2000), ..Retention::default() };
+    let rows_left = |pause_s, is_restored| {
+        let (mut logged, mut writer) =
+            Logged::with_retention(if is_restored { limit } else { Retention::default() });
+        logged.touch(writer, 4, 0..100);
+        for step in 1..60 {
+            logged.apply(LogEntry::Tick { elapsed_ms: 100, idle: Default::default() });
+            if step == 5 {
+                logged.sweep_after(pause_s);
+            } else if step == 10 && is_restored {
+                logged = logged.restored();
+                writer = logged.open();
+            } else if step == 10 {
+                logged.set_retention(limit);
+            }
+            logged.touch(writer, 1, step * 100..(step + 1) * 100);
+            logged.sweep(logged.shard.applied());
+        }
+        logged.stored(0..6000)
+    };
+    for is_restored in [true, false] {
+        let left = rows_left(30, is_restored);
+        assert_eq!(left[..100], Vec::from_iter(0..100), "the recurring rows stay");
+        assert_eq!(left, rows_left(0, is_restored));
+    }
+}
+
+#[test]
 fn ages_and_counts_survive_two_restores() {
     let (mut logged, writer) = Logged::with_retention(Retention { min_count: Some(2), ..A_MINUTE });
     logged.touch(writer, 2, [1]);
