@@ -66,6 +66,30 @@ def prod(client, tmp_path):
     return model, optimizer
 
 
+@pytest.mark.parametrize("optimizer_state", [False, True])
+def test_a_forks_rows_start_at_age_zero(client, tmp_path, optimizer_state):
+    def train_one_row(model, seconds):
+        optimizer, end = embank.torch.Optimizer(model, rows_state="keep"), time.monotonic() + seconds
+        while time.monotonic() < end:
+            optimizer.zero_grad()
+            model(torch.tensor([0])).sum().backward()
+            optimizer.step()
+            time.sleep(0.02)
+
+    source = converted(client, prefix="prod.")
+    train_one_row(source, 5)
+    embank.torch.save(tmp_path, {"model": source})
+    fork = converted(client, retention=embank.Retention(ttl=2))
+    embank.torch.warm_start(tmp_path, fork, optimizer_state=optimizer_state)
+    time.sleep(2)
+    with torch.no_grad():
+        assert torch.equal(rows(fork), rows(source))
+    deadline = time.monotonic() + 30
+    while client.table_stats("users")[0] > 1:
+        assert time.monotonic() < deadline, "the fork's own training ages its rows"
+        train_one_row(fork, 0.5)
+
+
 def test_a_fork_has_the_rows_and_its_own_settings(client, tmp_path, prod):
     fork = converted(
         client,

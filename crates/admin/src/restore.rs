@@ -463,7 +463,8 @@ impl Restore<'_> {
                 Some(&floats) => (floats, Some(table.spec)),
                 None => (table.spec.row_floats() as u32, None),
             };
-            let rows = RestoredTable { from, to, salt, floats, anew };
+            let resets_ages = self.options.warm_start.is_some();
+            let rows = RestoredTable { from, to, salt, floats, anew, resets_ages };
             let candidates =
                 RestoredTable { from: from.candidates(), to: to.candidates(), floats: 0, ..rows };
             let has_candidates =

@@ -15,7 +15,7 @@ use crate::{Error, Result};
 pub enum WarmStart {
     /// Only the rows' values. The tables then start as imported ones do.
     Values,
-    /// Their optimizer's state too, and all else that training has left.
+    /// Their optimizer's state too, and all else that training has left but their ages.
     ValuesAndState,
 }
 
@@ -42,15 +42,12 @@ impl WarmStart {
                     steps: 0,
                     edits: 0,
                 };
-                (
-                    saved.updates,
-                    saved.candidates,
-                    saved.time_ms,
-                    saved.round_history,
-                    saved.retention_counts,
-                ) = Default::default();
+                (saved.updates, saved.candidates, saved.round_history, saved.retention_counts) =
+                    Default::default();
                 saved.versions = saved.rows;
             }
+            // The table's own `ttl` must not go by how long the other model was trained.
+            saved.time_ms = 0;
             // An id that has no row must give what it gave the other model.
             saved.spec = TableSpec { init: saved.spec.init, ..own.spec };
             (saved.staleness, saved.retention, saved.moment) = (own.staleness, own.retention, Some(moment));

@@ -192,11 +192,14 @@ pub fn restore(
         let block = match passed * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
             _ if let Some(spec) = &table.anew => as_imported(ours, spec),
-            bytes if bytes == block.bytes() && lag_ms == 0 => block.clone(),
+            bytes if bytes == block.bytes() && lag_ms == 0 && !table.resets_ages => block.clone(),
             bytes => {
                 let mut part = RowBlockBuilder::new(bytes);
                 ours.for_each(|row| part.add(row.header, row.floats));
-                part.advance_stamps(table.floats as usize, lag_ms);
+                match table.resets_ages {
+                    true => part.reset_stamps(table.floats as usize),
+                    false => part.advance_stamps(table.floats as usize, lag_ms),
+                }
                 part.finish()
             }
         };

@@ -215,6 +215,8 @@ pub struct RestoredTable {
     /// If only the rows' values are wanted: the spec of the table that is being loaded. They then start as imported rows do.
     #[serde(deserialize_with = "crate::strict")]
     pub anew: Option<TableSpec>,
+    /// Whether the rows start at age zero, in a table whose time does too.
+    pub resets_ages: bool,
 }
 
 /// What a table holds.

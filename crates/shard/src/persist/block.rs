@@ -105,6 +105,11 @@ impl RowBlockBuilder {
         self.change_headers(floats, |header| ages::advance_stamp(header, lag_ms));
     }
 
+    /// Dates each row from a checkpoint at its table's time 0.
+    pub fn reset_stamps(&mut self, floats: usize) {
+        self.change_headers(floats, |header| header.changed_at = ages::new_stamp(0));
+    }
+
     /// The size so far.
     pub fn bytes(&self) -> usize {
         self.rows.len()

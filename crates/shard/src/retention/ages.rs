@@ -58,7 +58,7 @@ pub(crate) fn age_when_loaded(header: &RowHeader) -> Option<u64> {
     (header.changed_at.0 & KIND == POSITION_AND_AGE).then(|| (age % (1 << DIGIT_BITS)) << (age >> DIGIT_BITS))
 }
 
-fn new_stamp(time_ms: u64) -> LogIndex {
+pub(crate) fn new_stamp(time_ms: u64) -> LogIndex {
     LogIndex(STAMP | time_ms.min(!KIND))
 }
 
