@@ -57,6 +57,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 
 - [watermarks](watermarks.md): rows age against a watermark.
 - [a-lookup-dates-its-gradient](a-lookup-dates-its-gradient.md): expiry waits from a lookup to its step, and follows no tensor's life.
+- [only-what-has-happened-ages-a-row](only-what-has-happened-ages-a-row.md): void and refused steps, rows from before a restore, and waits that outlast a failover.
 - [eviction-counts-training](eviction-counts-training.md): rows are ranked by training and not by seconds, and every eviction is announced.
 - [generations](generations.md): one generation fences a table's writers.
 - [hosts-dates-and-generations](hosts-dates-and-generations.md): how a host dates its updates, and takes a generation.

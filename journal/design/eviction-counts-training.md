@@ -27,7 +27,7 @@ The other options were turned down on paper.
 
 Overwrites count too. Otherwise a large load would look newer than every trained row, and displace the popular ones.
 
-**What stays in seconds.** A checkpoint stamps rows with a time, and a table without a limit keeps no marks. So for a row from before the restore, the limit or the upgrade, the count is extended
+**What stayed in seconds,** until [a later rule](only-what-has-happened-ages-a-row.md). A checkpoint stamps rows with a time, and a table without a limit keeps no marks. So for a row from before the restore, the limit or the upgrade, the count is extended
 backwards at the pace since then. A stall from before that point still counts for it. The first version started counting at the first push, on paper. A wait between a restore and that push would then have
 aged all restored rows. The second interpolated the starting time between two ticks, and a test lost its recurring rows at step 38, where they should last for over 60.
 

@@ -81,4 +81,4 @@ The primary's list is gone. The log needed no new field, since a round already h
 A shard forgets a loss when a later round has that seat, as before, or after 1,024 newer ones. A host that comes back after its expiry and only flushes stays on the list, since a plain push names no host. The warning is then needless.
 
 **The attack,** by a model that had not written it, was by reading. The forgetting stays, and the guide now states it: a host whose place another process has taken is one that the job has gone on without, as in a later term.
-Its gradients are gone either way. A shard that kept the loss would warn every later run of that job's name, even after a roll-back. The changed tests are as strict as before, or stricter.
+Its gradients are gone either way. A shard that kept the loss would warn every later run of that job's name, even after a roll-back. That was wrong, and [losses are now kept](../bugs/jobs/replaced-hosts-loss-was-forgotten.md). The changed tests are as strict as before, or stricter.

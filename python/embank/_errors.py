@@ -100,10 +100,10 @@ class StalenessChanged(Refused):
 class Full(Refused):
     """The cluster has run out of something. For buffered updates it is the `reason` of `UpdatesLost`.
 
-    Updates wait for room for 10 s, or for half of the timeout if that is less, and are then refused. A host
-    of a synchronous job gets `JobEnded` from then on. But if that host had no gradients for the full server,
-    as is common in a drain, it loses nothing: it gets `Unavailable`, which names the server, and can continue
-    once there is room.
+    Updates wait for room for 10 s, or for half of the timeout if that is less, and are then refused. A shard
+    refuses a synchronous job's step for all hosts together, and they get `JobEnded` from then on. But if no
+    host had gradients for the full server, as is common in a drain, nothing is lost: they get `Unavailable`,
+    which names the server, and can continue once there is room.
     """
 
     resource: Literal["memory", "disk", "rows", "writers", "tables"]

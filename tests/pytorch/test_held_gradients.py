@@ -207,7 +207,8 @@ def hold_gradients(address):
     signal.pause()
 
 
-def test_a_save_without_a_dead_hosts_gradients_says_so(connect, tmp_path):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_save_without_a_dead_hosts_gradients_says_so(connect, tmp_path, is_replaced):
     model = model_on(own := connect())
     peer = multiprocessing.get_context("spawn").Process(target=hold_gradients, args=(own.address,))
     peer.start()
@@ -217,6 +218,13 @@ def test_a_save_without_a_dead_hosts_gradients_says_so(connect, tmp_path):
     finally:
         peer.kill()
         peer.join()
+    if is_replaced:
+        with own.job("run", model[0].tables, hosts=2) as job, join(connect(), "run", 1) as newcomer:
+            for _ in range(3):
+                step(newcomer)
+                step(job)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(embank.Job.drain, [job, newcomer]))
     clock = Mock(monotonic=lambda: 0.0, sleep=time.sleep)
     with patch.object(_gate, "time", clock), pytest.warns(RuntimeWarning, match="host 1 of the job 'run'"):
         assert saved(model, tmp_path).min() < 3

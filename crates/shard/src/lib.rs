@@ -56,5 +56,5 @@ pub use tier::fetching::FetchWait;
 pub use tier::mending::{Findings, Proofreading, WantedRows};
 pub use windows::WindowRound;
 pub use writers::authors::LastWrites;
-pub use writers::seats::Seat;
+pub use writers::seats::Loss;
 pub use writers::{WriterState, is_repeated_push};

@@ -26,7 +26,7 @@ use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
 use crate::tier::Tier;
 use crate::windows::hot_lists::{HotLists, LastAnswer};
-use crate::writers::seats::Seat;
+use crate::writers::seats::Loss;
 use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
 
@@ -140,10 +140,10 @@ impl Shard {
         self.writers.is_holding(id)
     }
 
-    /// The hosts of synchronous jobs whose writers were closed while they held gradients, each with the tables that it had
-    /// trained. One that was only paused may have delivered them since, outside a round.
-    pub fn abandoned_seats(&self) -> impl Iterator<Item = &(Seat, TableSet)> {
-        self.writers.seats.abandoned()
+    /// What hosts of synchronous jobs held when their writers were closed. One that was only paused may have delivered
+    /// it since, outside a round.
+    pub fn losses(&self) -> impl Iterator<Item = Loss<'_>> {
+        self.writers.seats.losses()
     }
 
     /// Whether an open writer may have trained a `table` in a synchronous job.

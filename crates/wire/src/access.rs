@@ -272,6 +272,7 @@ impl Reach {
             breaks_forecast: _,
             is_continued: _,
             window,
+            is_newcomer: _,
         }) = tag
         else {
             return Ok(());
@@ -289,8 +290,17 @@ impl Reach {
     }
 
     fn check_progress(&self, progress: &Progress) -> Result<(), Denial> {
-        let Progress { serial: _, trained, watermark: _, calls: _, name: _, resting, is_undrained: _, kept } =
-            progress;
+        let Progress {
+            serial: _,
+            trained,
+            watermark: _,
+            calls: _,
+            name: _,
+            resting,
+            is_undrained: _,
+            kept,
+            still_since: _,
+        } = progress;
         self.check_map(trained).and(self.check_map(resting)).and(self.check_map(kept))
     }
 

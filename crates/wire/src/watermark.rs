@@ -35,6 +35,9 @@ pub struct Progress {
     /// Watermarks that count only for their own tables, besides the shared one. They date the lookups whose
     /// gradients are still to come.
     pub kept: TableMap<LogIndex>,
+    /// A position that the host has heard since its count of calls and its watermarks last changed, or 0. It tells a new
+    /// primary for how long they have stood still.
+    pub still_since: LogIndex,
 }
 
 impl Progress {

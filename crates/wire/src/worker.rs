@@ -340,7 +340,8 @@ pub enum Refusal {
     /// Send again from the last acknowledged push.
     #[error("an earlier push is missing")]
     Gap,
-    /// Ask again, or close the writer to learn that the push is refused for good.
+    /// Ask again, or close the writer to learn that the push is refused for good. A synchronous host makes a
+    /// [last try](PushAttempt::is_last_try) instead.
     #[error("the server is full: {0}")]
     Full(Full),
     /// The shard no longer knows the writer, so the outcome of its unacknowledged pushes is unknown.
@@ -386,19 +387,33 @@ pub enum Refusal {
     Closed,
 }
 
-/// A synchronous step whose parts were more than one log entry may hold. Logs on disk have these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error(
-    "in step {step} the job's hosts together had {} MiB of gradients for one shard, counting at least 60 \
-     bytes a row. It takes at most {} MiB in a step, and so applied none of them. Use more shards or smaller batches",
-    bytes.div_ceil(1 << 20),
-    limit >> 20
-)]
-#[allow(missing_docs, reason = "the message covers its fields")]
+/// A synchronous step whose parts were more than one log entry may hold, or than the shard had room for. Logs on disk
+/// have these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OversizedStep {
+    /// Which it was.
     pub step: Step,
+    /// What its parts counted for.
     pub bytes: u64,
+    /// The bound on that.
     pub limit: u64,
+    /// What had run out, if that was the reason.
+    pub full: Option<Full>,
+}
+
+impl From<OversizedStep> for Error {
+    fn from(OversizedStep { step, bytes, limit, full }: OversizedStep) -> Self {
+        let too_large = || {
+            Cause::Other(format!(
+                "in step {step} the job's hosts together had {} MiB of gradients for one shard, counting at least 60 \
+                 bytes a row. It takes at most {} MiB in a step, and so applied none of them. Use more shards or \
+                 smaller batches",
+                bytes.div_ceil(1 << 20),
+                limit >> 20
+            ))
+        };
+        full.map_or_else(too_large, Cause::Full).into()
+    }
 }
 
 impl From<Malformed> for Refusal {

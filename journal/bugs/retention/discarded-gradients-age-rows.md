@@ -10,6 +10,6 @@
 
 **Cost.** A request between a backward pass and its step has a few more bytes. Time in which gradients are only accumulated is a break in training.
 
-**Limit.** A synchronous host still reports a step that another host then objects to.
+**Limit.** A synchronous host still reported a step that another host then objected to, [which is fixed too](void-steps-age-rows.md).
 
 **Test.** `tests/pytorch/test_backward_without_steps.py`.

@@ -23,9 +23,7 @@ impl Lane {
         let (now, leave_timeout) = (self.common.now, self.common.config.leave_timeout);
         // These must not queue behind a round that may never close.
         match **order {
-            Order::Leave => {
-                self.for_each_shard(|_, shard| _ = shard.leaves_at.get_or_insert(now + leave_timeout))
-            }
+            Order::Leave => self.for_each_shard(|_, shard| shard.leave_by(now + leave_timeout)),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => {
                 self.for_each_shard(|_, shard| shard.leaves_at = Some(now))
             }

@@ -311,6 +311,7 @@ fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {
         is_exact: lane.config.cache.max_read_delay.is_zero() || job.hosts == 1,
         steps_to_drain: round.steps_to_drain,
         is_skipped: round.is_skipped,
+        is_newcomer: !shard.has_closed_round,
         ..RoundTag::default()
     }
 }

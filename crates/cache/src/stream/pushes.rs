@@ -45,7 +45,9 @@ pub(crate) struct Pushes {
     /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded shard would
     /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
     window: Option<usize>,
-    full_since: Option<Time>,
+    pub(super) full_since: Option<Time>,
+    /// See [`PushAttempt::is_last_try`].
+    is_last_try: bool,
     /// The parts of a synchronous round cannot keep to a window. These were on their way behind the last one that was
     /// refused, and are being sent again anyway. The gaps that they will find are no reason for yet another copy of all.
     behind_refused: Range<Sequence>,
@@ -205,7 +207,7 @@ impl Pushes {
         }
         self.settle(count, &Fate::Acknowledged);
         self.window = self.window.map(|window| window + count);
-        self.full_since = None;
+        (self.full_since, self.is_last_try) = (None, false);
         self.made_progress(now);
     }
 
@@ -295,7 +297,9 @@ impl Pushes {
             Refusal::Objected { .. } => return self.is_first_part_unskipped(),
             Refusal::Full(_) => {
                 let is_overdue = now - *self.full_since.get_or_insert(now) >= full_timeout;
-                is_final = is_overdue && !self.has_only_empty_parts();
+                let gives_up = is_overdue && !self.has_only_empty_parts();
+                self.is_last_try = gives_up && self.awaits_room() && self.writer.id().is_some();
+                is_final = gives_up && !self.is_last_try;
             }
             Refusal::Invalid(_) => is_final = true,
             Refusal::Gap => {
@@ -348,7 +352,8 @@ impl Pushes {
             ..Push::default()
         };
         let alone_since = whole.as_ref().map(|whole| whole.alone_since.clone()).unwrap_or_default();
-        RequestBody::Push(push, PushAttempt { claims: claims.clone(), alone_since, ..PushAttempt::default() })
+        let (claims, is_last_try) = (claims.clone(), self.is_last_try);
+        RequestBody::Push(push, PushAttempt { claims, alone_since, is_last_try, ..PushAttempt::default() })
     }
 
     fn made_progress(&mut self, now: Time) {
@@ -369,7 +374,7 @@ impl Pushes {
 
     /// Forgets how things stood under the writer that has just ended.
     fn begin_anew(&mut self) {
-        (self.queue.sent, self.queue.ever_sent) = (0, 0);
+        (self.queue.sent, self.queue.ever_sent, self.is_last_try) = (0, 0, false);
         (self.backoff, self.full_since, self.gaps, self.behind_refused) = Default::default();
     }
 }

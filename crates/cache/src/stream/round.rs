@@ -1,8 +1,6 @@
 //! What only applies to the pushes that are parts of a round.
 
-use embank_wire::{
-    Cause, Claim, Error, Forecast, MAX_ROUND_BYTES, OversizedStep, Part, PerTable, Push, Rates,
-};
+use embank_wire::{Claim, Error, Forecast, MAX_ROUND_BYTES, OversizedStep, Part, PerTable, Push, Rates};
 
 use super::event::StreamEvent;
 use super::pushes::Pushes;
@@ -64,10 +62,10 @@ impl Pushes {
 
     /// Ends the job, since the shard has refused a step as `oversized`. Returns the error for that step's updates.
     pub(super) fn note_oversized(&mut self, oversized: OversizedStep) -> Error {
-        let reason = Error::from(Cause::Other(oversized.to_string()));
+        let reason = Error::from(oversized);
         let job = self.pending().find_map(|push| Some(push.tag.as_ref()?.job));
         self.refused_round = job.map(|job| (job, oversized.step, reason.clone()));
-        self.events.push_back(StreamEvent::Invalid(oversized.to_string()));
+        self.events.push_back(StreamEvent::Invalid(reason.to_string()));
         reason
     }
 
@@ -103,6 +101,11 @@ impl Pushes {
         if self.queue.pushes.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
             self.handle_reset();
         }
+    }
+
+    /// Whether the open round has been refused for room, and has yet to be applied or given up.
+    pub fn awaits_room(&self) -> bool {
+        self.full_since.is_some() && self.pending().next().is_some_and(Outgoing::is_synchronous)
     }
 
     /// Giving up on those would end a synchronous job, although it has lost nothing.

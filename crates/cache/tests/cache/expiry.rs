@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_cache::{CacheConfig, Call, Control, JobSpec, Objection, Outcome, PendingCall, Rank, Stamp};
 use embank_rows::{RowId, ShardId};
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, Error, LogIndex, RemovalCause, RequestBody, Retention, Staleness, Step};
+use embank_wire::{Catalog, Error, LogIndex, Refusal, RemovalCause, RequestBody, Retention, Staleness, Step};
 
 use crate::rig::{Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
@@ -385,6 +385,29 @@ fn a_step_that_is_objected_to_leaves_no_date_for_the_next() {
     rig.expire_after(300, true);
     let date = rig.date_of(ROW.0);
     assert_eq!(rig.step_dated(date), Told::Nothing);
+}
+
+#[test]
+fn a_synchronous_step_is_reported_as_training_only_once_nobody_has_objected() {
+    for is_void in [true, false] {
+        let mut rig = Rig::in_job(fixed(0, 0));
+        let names_table = |request: &RequestBody| {
+            let progress = match request {
+                RequestBody::Push(_, attempt) => &attempt.progress,
+                RequestBody::Read(read) => &read.progress,
+                RequestBody::Open(_) | RequestBody::Close(_) => return false,
+            };
+            !progress.trained.difference(&progress.resting).is_empty()
+        };
+        rig.refusal = is_void.then_some(Refusal::Objected { host: 1 });
+        let step = PendingCall::new(rig.now, Rank(0), rig.tally_step(0, &batch(0..10)));
+        rig.drive(0, step.with_objection(Objection::Possible));
+        rig.wait(MOMENT);
+        rig.refusal = None;
+        rig.wait(Duration::from_secs(5));
+        assert_eq!(rig.sent.iter().any(names_table), !is_void);
+        assert_eq!(rig.workers[0].stats().updates_acknowledged, if is_void { 0 } else { 10 });
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use embank_wire::{
 use crate::rig::{Message, Rig, TABLE, batch, fixed, tally};
 
 const ROWS: u64 = 1000;
-const OVERSIZED: OversizedStep = OversizedStep { step: Step(0), bytes: 2, limit: 1 };
+const OVERSIZED: OversizedStep = OversizedStep { step: Step(0), bytes: 2, limit: 1, full: None };
 
 fn host_of(hosts: u32) -> Rig {
     Rig::in_job_of(

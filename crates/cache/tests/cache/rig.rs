@@ -15,7 +15,7 @@ use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, Table
 use embank_shard::{Listener, LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
     Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, OversizedStep,
-    PerTable, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step,
+    PerTable, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step,
     TableInfo, Time, WantedRowsBuilder,
 };
 
@@ -496,6 +496,13 @@ impl Rig {
                     rows.window.get_or_insert_default();
                 }
                 return Ok(ReplyBody::Rows(rows));
+            }
+            RequestBody::Push(Push { writer, tag: Some(tag), .. }, attempt)
+                if let Some(Refusal::Full(full)) = self.refusal
+                    && attempt.is_last_try =>
+            {
+                let oversized = OversizedStep { step: tag.step, bytes: 0, limit: 0, full: Some(full) };
+                Some(LogEntry::RefuseRound { writers: vec![writer], oversized })
             }
             RequestBody::Push(..) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
             RequestBody::Push(push, attempt) => match shard.writer(push.writer) {

@@ -110,6 +110,30 @@ fn a_round_with_rows_that_a_full_disk_refuses_is_reported_as_lost() {
         panic!("the loss went unreported")
     };
     assert_eq!((lost.refused, lost.unknown), (50, 0));
+    assert_eq!(*lost.reason, Error::Refused(Full::Disk(ServerId(3)).into()));
+}
+
+#[test]
+fn a_host_neither_gives_up_a_part_that_lacks_room_nor_sends_it_alone_as_it_closes() {
+    for closes in [false, true] {
+        let mut rig = Rig::in_job(fixed(0, 0));
+        rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
+        rig.update(0, &batch(0..50));
+        if closes {
+            rig.call(0, Call::Control(Control::Leave));
+        }
+        rig.wait(Duration::from_secs(3));
+        let is_last_try = |request: &RequestBody| match request {
+            RequestBody::Push(push, attempt) => {
+                assert!(push.tag.is_some(), "it stays in its round");
+                attempt.is_last_try
+            }
+            RequestBody::Close(_) => panic!("the other hosts would not hear of this"),
+            _ => false,
+        };
+        assert!(rig.sent.iter().filter(|it| is_last_try(it)).count() > 0);
+        assert_eq!(rig.workers[0].stats().updates_refused, 50);
+    }
 }
 
 #[test]

@@ -332,6 +332,7 @@ mod tests {
             overlaps: Default::default(),
             window: None,
             echo: None,
+            newcomers: Vec::new(),
             rules: Round::RULES,
         });
         primary.submit(round.clone()).unwrap();

@@ -2,7 +2,8 @@
 //!
 //! The time is logged whether or not a table has a retention, since any table may get one. Only time in service counts:
 //! while nobody can update a row, it must not come nearer to its end. Each tick also says which tables no host has
-//! trained, since a shard may get none of the rows of a table that is in use.
+//! trained, since a shard may get none of the rows of a table that is in use. A host's word counts for nothing while the
+//! shard has no room for its updates.
 
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ pub(crate) struct ServiceTime {
     progress: (LogIndex, Time),
     /// The tables that hosts have trained since the last tick.
     trained: TableSet,
+    /// The tables of the hosts whose pushes have been refused for room, until one of them gets rows through.
+    refused: TableSet,
     /// What was applied when the last tick was logged. Later gradients count for the next.
     counted_to: Option<LogIndex>,
 }
@@ -91,15 +94,27 @@ impl ServiceTime {
 
     /// Notes that a host has trained these `tables`, of which the `shard` may have only some.
     pub fn note_training(&mut self, tables: &TableSet, shard: &Shard) {
-        self.trained = self.trained.union(tables);
-        if self.trained.runs().len() > shard.catalog().tables.len() {
-            self.trained = shard.catalog().tables_in(&self.trained).map(|(table, ())| table.id).collect();
-        }
+        self.trained = bounded(self.trained.union(tables), shard);
+    }
+
+    /// Notes that there was no room for the updates of a host that trains these `tables`.
+    pub fn note_refusal(&mut self, tables: &TableSet, shard: &Shard) {
+        self.refused = bounded(self.refused.union(tables), shard);
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        !self.refused.is_empty()
+    }
+
+    /// Notes that there was room for them.
+    pub fn note_room(&mut self, tables: &TableSet) {
+        self.refused = self.refused.difference(tables);
     }
 
     /// Whether anybody has trained `table` since the last tick.
     pub fn is_trained(&self, table: TableId, shard: &Shard) -> bool {
-        self.trained.contains(table) || shard.is_trained_since(table, self.counted_to)
+        (self.trained.contains(table) && !self.refused.contains(table))
+            || shard.is_trained_since(table, self.counted_to)
     }
 
     /// All of this primary's time in service.
@@ -140,4 +155,12 @@ impl ServiceTime {
         let idle = TableSet::all(()).difference(&std::mem::take(&mut self.trained));
         self.last_tick = primary.log(&LogEntry::Tick { elapsed_ms, idle }, core);
     }
+}
+
+/// A host may name any number of `tables` that do not exist.
+fn bounded(tables: TableSet, shard: &Shard) -> TableSet {
+    if tables.runs().len() <= shard.catalog().tables.len() {
+        return tables;
+    }
+    shard.catalog().tables_in(&tables).map(|(table, ())| table.id).collect()
 }

@@ -4,19 +4,20 @@
 //! until it hears better. All times here are time in service, so an outage uses up nobody's patience.
 //!
 //! A cutoff is at least `ttl / 16` old. The primary stops waiting for a host that has been silent for `min(ttl, max(2 min,
-//! ttl / 8))`, or whose watermark and count of calls have both stood still for `ttl`. A silence of over two minutes is
-//! logged, so a failover does not restart it. A failover does restart the wait for a hung host.
+//! ttl / 8))`, or whose watermark and count of calls have both stood still for `ttl`. No failover restarts either wait.
+//! A silence is logged once half of it has passed, and by a new primary as soon as it has missed the host for a second.
+//! A host that stands still [says since when](Progress::still_since).
 //!
 //! A checkpoint lacks the updates that hosts hold, so it saves the lowest watermark's time as the table's. Restored
 //! rows can therefore outlive their `ttl` by an idle host's heartbeat.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_shard::Shard;
+use embank_shard::{LogEntry, Shard};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{LogIndex, Progress, TableMap, TableSet, WriterId};
 
@@ -24,6 +25,9 @@ use embank_wire::{LogIndex, Progress, TableMap, TableSet, WriterId};
 const PATIENCE_PART: u32 = 8;
 /// A writer whose list of tables takes more than this counts as training all, under one watermark.
 const MAX_TRAINED_BYTES: usize = 64 << 10;
+/// Silences are looked for this often, and only so many are logged at a time.
+const SILENCE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SILENCES: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Watermarks {
@@ -34,6 +38,9 @@ pub(crate) struct Watermarks {
     hearing_time: Duration,
     /// A silent writer is waited for at least this long, unless the `ttl` is shorter.
     least_patience: Duration,
+    next_look_for_silences: Duration,
+    /// The writers that the log calls silent, and that have been heard since.
+    returned: BTreeSet<WriterId>,
 }
 
 #[derive(Default)]
@@ -42,8 +49,12 @@ struct Report {
     heard_at: Duration,
     /// For how long it had been silent by then, under earlier primaries.
     inherited_silence: Duration,
-    /// When its count of calls or its lowest watermark last changed.
+    is_silence_logged: bool,
+    /// Whether only earlier primaries have heard it.
+    is_inherited: bool,
+    /// When its count of calls or its lowest watermark last changed, and for how long they had stood still by then.
     moved_at: Duration,
+    inherited_standstill: Duration,
 }
 
 impl Watermarks {
@@ -63,13 +74,23 @@ impl Watermarks {
                 progress: Progress { trained: TableSet::all(()), ..Progress::default() },
                 heard_at: self.now,
                 inherited_silence: shard.logged_silence(writer).unwrap_or_default(),
+                is_silence_logged: false,
+                is_inherited: true,
                 moved_at: self.now,
+                inherited_standstill: Duration::ZERO,
             });
+            let report = self.reports.get_mut(&writer).expect("it was just added");
+            match (shard.logged_silence(writer), report.is_inherited) {
+                (Some(_), true) => report.is_silence_logged = true,
+                (Some(_), false) => _ = self.returned.insert(writer),
+                (None, _) => {}
+            }
         }
+        self.next_look_for_silences = self.now + SILENCE_INTERVAL;
     }
 
     /// Takes what an open writer's request says.
-    pub fn hear(&mut self, writer: WriterId, mut progress: Progress) {
+    pub fn hear(&mut self, writer: WriterId, mut progress: Progress, shard: &Shard) {
         let report = match self.reports.entry(writer) {
             Entry::Vacant(_) if progress.serial == 0 => return,
             entry => entry.or_default(),
@@ -78,7 +99,10 @@ impl Watermarks {
             if (progress.calls, progress.lowest_watermark())
                 != (report.progress.calls, report.progress.lowest_watermark())
             {
+                let since =
+                    Some(progress.still_since).filter(|&it| it > LogIndex(0) && report.progress.serial == 0);
                 report.moved_at = self.hearing_time;
+                report.inherited_standstill = since.map_or(Duration::ZERO, |it| shard.time_since(it));
             }
             if progress.trained.max_bytes() > MAX_TRAINED_BYTES {
                 progress.trained = TableSet::all(());
@@ -97,22 +121,40 @@ impl Watermarks {
             };
             report.progress = progress;
         }
-        (report.heard_at, report.inherited_silence) = (self.hearing_time, Duration::ZERO);
+        self.note_alive(writer);
     }
 
     pub fn note_alive(&mut self, writer: WriterId) {
-        if let Some(report) = self.reports.get_mut(&writer) {
-            report.heard_at = self.hearing_time;
-            report.inherited_silence = Duration::ZERO;
+        let Some(report) = self.reports.get_mut(&writer) else { return };
+        (report.heard_at, report.inherited_silence, report.is_inherited) =
+            (self.hearing_time, Duration::ZERO, false);
+        if std::mem::take(&mut report.is_silence_logged) {
+            self.returned.insert(writer);
         }
+    }
+
+    /// What has to be logged now, so that the next primary knows who is silent, and since when.
+    pub fn take_silences(&mut self, shard: &Shard) -> Vec<LogEntry> {
+        let returned = std::iter::from_fn(|| self.returned.pop_first()).take(MAX_SILENCES);
+        let mut silences = Vec::from_iter(returned.map(|writer| (writer, Duration::ZERO)));
+        if self.now >= self.next_look_for_silences {
+            self.next_look_for_silences = self.now + SILENCE_INTERVAL;
+            silences.extend(self.unlogged_silences(shard).take(MAX_SILENCES));
+        }
+        for (writer, lasted) in &silences {
+            self.reports.entry(*writer).and_modify(|it| it.is_silence_logged = !lasted.is_zero());
+        }
+        silences.into_iter().map(|(writer, lasted)| LogEntry::Silence { writer, lasted }).collect()
     }
 
     pub fn forget(&mut self, writer: WriterId) {
         self.reports.remove(&writer);
+        self.returned.remove(&writer);
     }
 
     pub fn end_history(&mut self) {
         self.reports.clear();
+        self.returned.clear();
     }
 
     /// What a writer has last said.
@@ -158,11 +200,25 @@ impl Watermarks {
         })
     }
 
-    /// For how long a writer has been silent, if the expiry of any table waits for it.
-    pub fn silence_if_awaited(&self, shard: &Shard, writer: WriterId) -> Option<Duration> {
-        let report = self.reports.get(&writer)?;
-        let mut tables = shard.expiring_tables().iter();
-        tables.any(|&table| self.awaited(report, shard, table).is_some()).then(|| self.silence(report))
+    /// Whether the expiry of any table waits for a writer.
+    pub fn is_awaited(&self, shard: &Shard, writer: WriterId) -> bool {
+        let Some(report) = self.reports.get(&writer) else { return false };
+        shard.expiring_tables().iter().any(|&table| self.awaited(report, shard, table).is_some())
+    }
+
+    /// The writers of tables with a `ttl` whose silences are long enough to be logged, and have not been.
+    fn unlogged_silences(&self, shard: &Shard) -> impl Iterator<Item = (WriterId, Duration)> {
+        let reports = self.reports.iter().take(if shard.ttls_ms().is_empty() { 0 } else { usize::MAX });
+        reports.filter(|(_, it)| !it.is_silence_logged).filter_map(|(&writer, report)| {
+            let lasted = Some(self.silence(report)).filter(|&it| it >= SILENCE_INTERVAL)?;
+            let ttls_ms = shard.ttls_ms().zip(&report.progress.trained, |ms, trained| trained.and(ms));
+            let ttl = Duration::from_millis(ttls_ms.runs().map(|(_, ms)| ms).min()?);
+            (report.is_inherited || lasted > self.patience(ttl) / 2).then_some((writer, lasted))
+        })
+    }
+
+    fn patience(&self, ttl: Duration) -> Duration {
+        (ttl / PATIENCE_PART).max(self.least_patience).min(ttl)
     }
 
     /// The lowest watermark among the writers that a table's expiry waits for.
@@ -176,10 +232,10 @@ impl Watermarks {
     /// A writer's watermark, if the table's expiry waits for it.
     fn awaited(&self, report: &Report, shard: &Shard, table: TableId) -> Option<LogIndex> {
         let (watermark, ttl) = (report.progress.watermark_of(table)?, shard.time_to_live(table)?);
-        let patience = (ttl / PATIENCE_PART).max(self.least_patience).min(ttl);
-        let is_dead = self.silence(report) > patience;
+        let is_dead = self.silence(report) > self.patience(ttl);
         planted!(Bug::WaitsForSilentHost if is_dead, return Some(watermark));
-        let hangs = self.now.saturating_sub(report.moved_at) > ttl && shard.time_since(watermark) > ttl;
+        let standstill = self.now.saturating_sub(report.moved_at).saturating_add(report.inherited_standstill);
+        let hangs = standstill > ttl && shard.time_since(watermark) > ttl;
         planted!(Bug::WaitsForHungHost, let hangs = false);
         (!is_dead && !hangs).then_some(watermark)
     }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_shard::{Seat, Shard, WriterState};
+use embank_shard::{Loss, Shard, WriterState};
 use embank_wire::control::GradientHolder;
 use embank_wire::timings::{TIME_TO_REDIAL, WRITER_HEARTBEAT};
 use embank_wire::{
@@ -52,6 +52,8 @@ struct Holder {
     seat: Option<(JobId, u32)>,
     /// The latest part that had rows, or that left some gradients with the host, and its step.
     last_with_gradients: Option<(Sequence, Step)>,
+    /// Its connection has closed, and another writer has its seat.
+    is_replaced: bool,
 }
 
 impl Holder {
@@ -111,8 +113,8 @@ impl Holders {
         let holder = self.heard.entry(connection).or_default();
         (holder.job, holder.writer) = (job_of(part.author), part.writer);
         if holder.seat.replace((tag.job, tag.host)).is_none() {
-            // A job's name can be used again, and its new hosts do not answer for the earlier ones.
-            self.away.retain(|_, (it, _)| it.seat != holder.seat);
+            // A job's name can be used again, and nobody waits for the earlier hosts then.
+            self.away.values_mut().for_each(|(it, _)| it.is_replaced |= it.seat == holder.seat);
         }
         if part.held > 0 || !part.rows.is_empty() || is_in_windows {
             holder.last_with_gradients = Some((part.sequence, step));
@@ -172,21 +174,17 @@ impl Holders {
         let leased = Vec::from_iter(shard.catalog().tables.iter().filter(is_leased).map(|table| table.id));
         let holds_some =
             |writer| shard.is_holding(writer) && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
-        let away = self.away.values().map(|(it, left_at)| (it, *left_at + TIME_TO_RETURN <= now));
+        let away =
+            self.away.values().map(|(it, left_at)| (it, it.is_replaced || *left_at + TIME_TO_RETURN <= now));
         let heard = self.heard.values().map(|it| (it, false)).chain(away).filter_map(|(it, is_dead)| {
             let WriterState::Open { applied } = shard.writer(it.writer) else { return None };
             let in_flight = it.last_with_gradients.filter(|&(sequence, _)| applied < sequence);
             Some(it.describe(if holds_some(it.writer) { None } else { Some(in_flight?.1) }, is_dead))
         });
         let abandoned = shard
-            .abandoned_seats()
-            .filter(|(_, trained)| leased.iter().any(|&table| trained.contains(table)))
-            .map(|&(Seat { job, term, host }, _)| GradientHolder {
-                job: Some(job),
-                seat: Some((term, host)),
-                only_step: None,
-                is_dead: true,
-            });
+            .losses()
+            .filter(|loss| leased.iter().any(|&table| loss.tables.contains(table)))
+            .map(|Loss { job, seat, .. }| GradientHolder { job, seat, only_step: None, is_dead: true });
         let is_dead = self.inherited_at + TIME_TO_RETURN <= now;
         let unknown = GradientHolder { job: None, seat: None, only_step: None, is_dead };
         let unheard = self.unheard.iter().any(|&writer| holds_some(writer)).then_some(unknown);

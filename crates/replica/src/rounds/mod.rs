@@ -19,8 +19,8 @@
 //! - If hosts disagree about the step, the stride, the learning rate, how many they are or which is which, the later part is
 //!   refused with a message that names both.
 //! - While memory is short no new round is opened, but an open one takes all its parts. If its rows might not fit on
-//!   either holder, all of its hosts are refused together. If it is too large for one log entry, another entry closes
-//!   all their writers, so that the refusal holds through a failover.
+//!   either holder, all of its hosts are refused together. If it is too large for one log entry, or finds no room at a
+//!   host's last try, another entry closes all their writers, so that the refusal holds through a failover.
 
 mod absences;
 mod claims;
@@ -34,8 +34,8 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_shard::Shard;
 use embank_wire::{
-    Claim, JobId, LogIndex, OversizedStep, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence,
-    Step, Time, WriterId,
+    Claim, Full, JobId, LogIndex, OversizedStep, Part, Push, PushAttempt, Refusal, ReplyBody, RoundTag,
+    Sequence, Step, Time, WriterId,
 };
 
 use self::absences::Absences;
@@ -94,12 +94,16 @@ impl Rounds {
     pub fn stage(
         &mut self,
         caller: Caller,
-        push: Push,
-        claims: PerTable<Claim>,
+        mut push: Push,
+        PushAttempt { claims, is_last_try, .. }: PushAttempt,
         logged: Sequence,
         primary: &Primary,
         core: &mut Core,
     ) -> Result<(), Refusal> {
+        let lacks_room = is_last_try.then(|| self.lack_of_room(&push, primary, core)).flatten();
+        if lacks_room.is_some() {
+            push.rows = Default::default();
+        }
         let (Caller::Worker { connection, history, seen, heard, .. }, Some(shard)) =
             (caller, core.state.shard())
         else {
@@ -122,9 +126,12 @@ impl Rounds {
             let round = self.open.get_mut(&job).expect("a staged part has a round");
             round.reconnect(host, connection);
             core.out.stats.duplicates += 1;
-            let missing = round.missing_hosts();
-            let gone = self.absences.gone(job, &missing, core.now);
-            notify(round, &round.members()[&host], missing, gone, core);
+            // The other hosts may have left for the next primary.
+            if primary.has_lease(core) {
+                let missing = round.missing_hosts();
+                let gone = self.absences.gone(job, &missing, core.now);
+                notify(round, &round.members()[&host], missing, gone, core);
+            }
             return Ok(());
         }
         // A last part alone is a late copy, whose first part has since come as a plain push.
@@ -154,7 +161,8 @@ impl Rounds {
                 None => check_objection(round, tag)?,
             },
             // A full server still takes the parts of an open round, since only its closing frees their memory.
-            None => primary.check_headroom(core)?,
+            None if lacks_room.is_none() => primary.check_headroom(core)?,
+            None => {}
         }
         let step_time =
             if part == Part::Free { self.time_step(&push, logged, core.now) } else { Duration::ZERO };
@@ -171,7 +179,11 @@ impl Rounds {
             heard,
             connection,
             step_time,
+            is_last_try,
         });
+        if let Some(full) = lacks_room {
+            round.give_up(full, &mut core.out.stats);
+        }
         if !round.is_set_aside() && round.step_too_large(step).is_some() {
             round.set_aside(&mut core.out.stats);
         }
@@ -208,7 +220,7 @@ impl Rounds {
         self.open.range(previous.unwrap_or_default()..).map(|(&job, _)| job).find(|&job| Some(job) > previous)
     }
 
-    /// Takes away a round that is too large for one log entry, once all of its hosts have come.
+    /// Takes away a round that is too large for one log entry or was given up, once all of its hosts have come.
     pub fn take_oversized(&mut self, now: Time) -> Option<(OpenRound, OversizedStep)> {
         let mut rounds = self.open.iter().filter(|(_, round)| round.could_go_on());
         let (job, oversized) = rounds.find_map(|(&job, round)| Some((job, round.too_large()?)))?;
@@ -329,7 +341,7 @@ impl Rounds {
         round
     }
 
-    /// Stages the `rest` of a job's drain again, whose earlier steps have just been logged.
+    /// Stages the `rest` of a job's round again, such as a drain whose earlier steps have just been logged.
     pub fn put_back(&mut self, job: JobId, rest: OpenRound) {
         self.staged.extend(rest.members().iter().map(|(&host, member)| (member.writer, (job, host))));
         self.open.insert(job, rest);
@@ -435,6 +447,17 @@ impl Rounds {
     /// The most memory that all open rounds can come to.
     fn most_bytes(&self) -> u64 {
         self.open.values().map(|it| it.max_growth_bytes + it.held_bytes()).sum()
+    }
+
+    /// What has run out, if a synchronous `part` would be refused for that.
+    fn lack_of_room(&self, part: &Push, primary: &Primary, core: &Core) -> Option<Full> {
+        let tag = Some(tag_of(part)).filter(|tag| tag.part != Part::Free)?;
+        let has_headroom =
+            || if self.open.contains_key(&tag.job) { Ok(()) } else { primary.check_headroom(core) };
+        match core.state.shard()?.check_push(part).and_then(|()| has_headroom()) {
+            Err(Refusal::Full(full)) => Some(full),
+            _ => None,
+        }
     }
 
     /// Whether `push` skips a step whose round has parts that do not. It must follow its writer's last `logged` push.

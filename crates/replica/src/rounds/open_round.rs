@@ -2,7 +2,8 @@
 //!
 //! A host sends a part in as many pushes as its rows need, and only their sum over all hosts is bounded. A synchronous
 //! step that passes the bound loses its rows at once, but its hosts are refused only when all have come. Otherwise a late
-//! one would hear nothing, and deliver its gradients as a step of their own.
+//! one would hear nothing, and deliver its gradients as a step of their own. The same holds for a step that finds no
+//! room at some host's last try.
 //!
 //! A job that is in windows has one part from each host, and nothing is peeked at.
 //!
@@ -15,8 +16,8 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Preview, RoundRates, Shard};
 use embank_wire::{
-    Author, Claim, History, Landmark, LogIndex, Nominees, OversizedStep, Part, PerTable, Push, Refusal,
-    RoundTag, Sequence, Step, Stride, Subject, Time, WriterId, frame,
+    Author, Claim, Full, History, JobId, Landmark, LogIndex, Nominees, OversizedStep, Part, PerTable, Push,
+    Refusal, RoundTag, Sequence, Step, Stride, Subject, Time, WriterId, frame,
 };
 
 use crate::interface::{ConnectionId, ReplicaStats};
@@ -70,6 +71,8 @@ pub(crate) struct OpenRound {
     is_set_aside: bool,
     /// A host has asked to peek at it since then.
     pub is_wanted: bool,
+    /// It was set aside for good, since this had run out.
+    lacks_room: Option<Full>,
 }
 
 /// The memory that a round can come to, by looking at each row.
@@ -101,6 +104,7 @@ pub(crate) struct StagedPart {
     pub growth_bytes: u64,
     /// How long its host usually takes for a step, if that runs freely.
     pub step_time: Duration,
+    pub is_last_try: bool,
 }
 
 /// A host that has parts in the round.
@@ -155,6 +159,7 @@ impl OpenRound {
             preview: None,
             is_set_aside: false,
             is_wanted: false,
+            lacks_room: None,
         }
     }
 
@@ -241,6 +246,11 @@ impl OpenRound {
         self.parts.first().map(|part| tag_of(&part.push)).filter(|tag| tag.is_skipped).map(|tag| tag.host)
     }
 
+    /// The term that it is a round of.
+    pub fn job(&self) -> JobId {
+        tag_of(&self.parts[0].push).job
+    }
+
     /// Whether the part's host is in the round under another writer, as after it has restarted.
     pub fn has_other_writer(&self, push: &Push) -> bool {
         self.members.get(&tag_of(push).host).is_some_and(|member| member.writer != push.writer)
@@ -275,16 +285,28 @@ impl OpenRound {
         self.step.is_none() && self.step_bytes[&Step(0)] >= self.max_bytes / FREE_ROUND_PART
     }
 
-    /// The first of its steps that has passed the bound, if it is synchronous.
+    /// Whether it is synchronous, and some host will wait for room no longer.
+    pub fn is_last_try(&self) -> bool {
+        self.step.is_some() && self.parts.iter().any(|part| part.is_last_try)
+    }
+
+    /// Has it refused for good, once all of its hosts have come.
+    pub fn give_up(&mut self, full: Full, stats: &mut ReplicaStats) {
+        if self.lacks_room.replace(full).is_none() {
+            self.set_aside(stats);
+        }
+    }
+
+    /// The first of its steps that has passed the bound or lacks room, if it is synchronous.
     pub fn too_large(&self) -> Option<OversizedStep> {
         self.step_bytes.keys().find_map(|&step| self.step_too_large(step))
     }
 
     /// The same for one `step`.
     pub fn step_too_large(&self, step: Step) -> Option<OversizedStep> {
-        let bytes =
-            *self.step_bytes.get(&step).filter(|&&bytes| self.step.is_some() && bytes > self.max_bytes)?;
-        Some(OversizedStep { step, bytes: bytes as u64, limit: self.max_bytes as u64 })
+        let is_refused = |&&bytes: &&usize| bytes > self.max_bytes || self.lacks_room.is_some();
+        let bytes = *self.step_bytes.get(&step).filter(|_| self.step.is_some()).filter(is_refused)?;
+        Some(OversizedStep { step, bytes: bytes as u64, limit: self.max_bytes as u64, full: self.lacks_room })
     }
 
     pub fn add(&mut self, mut part: StagedPart) {
@@ -381,8 +403,8 @@ impl OpenRound {
 
     fn rebuild(&mut self, keeps_host: impl Fn(u32) -> bool) {
         let old = std::mem::replace(self, self.emptied(self.opened_at));
-        (self.stopwatch, self.is_set_aside, self.is_wanted) =
-            (old.stopwatch, old.is_set_aside, old.is_wanted);
+        (self.stopwatch, self.is_set_aside, self.is_wanted, self.lacks_room) =
+            (old.stopwatch, old.is_set_aside, old.is_wanted, old.lacks_room);
         for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
             self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
         }

@@ -168,9 +168,9 @@ impl WorkerService {
                 self.writes.hear(push.writer, connection, std::mem::take(&mut attempt.progress), core);
                 match push.tag {
                     Some(_) if self.is_at_rest(primary, core) => {
-                        self.writes.take_part(caller, push, attempt.claims, primary, core)
+                        self.writes.take_part(caller, push, attempt, primary, core)
                     }
-                    Some(_) => self.writes.hold_part(caller, push, attempt.claims, core),
+                    Some(_) => self.writes.hold_part(caller, push, attempt, core),
                     None => self.hold_write(caller, LogEntry::Push(push), attempt, core),
                 }
             }

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{
-    Claim, Full, JobId, LogIndex, OversizedStep, PerTable, Progress, Push, Refusal, RemovalCause, Sequence,
+    Full, JobId, LogIndex, OversizedStep, Progress, Push, PushAttempt, Refusal, RemovalCause, Sequence,
     Subject, Time, WriterId,
 };
 
@@ -68,7 +68,7 @@ pub(crate) struct Writes {
 struct ArrivedPart {
     caller: Caller,
     part: Push,
-    claims: PerTable<Claim>,
+    attempt: PushAttempt,
     bytes: usize,
     came_at: Time,
 }
@@ -94,14 +94,14 @@ impl Writes {
         }
     }
 
-    pub fn hold_part(&mut self, caller: Caller, part: Push, claims: PerTable<Claim>, core: &mut Core) {
+    pub fn hold_part(&mut self, caller: Caller, part: Push, attempt: PushAttempt, core: &mut Core) {
         if self.arrived_bytes > 2 * core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
-        let bytes = part.max_bytes() + claims.max_bytes();
+        let bytes = part.max_bytes() + attempt.max_bytes();
         core.wake_by(core.now);
         self.arrived_bytes += bytes;
-        self.arrived.push_back(ArrivedPart { caller, part, claims, bytes, came_at: core.now });
+        self.arrived.push_back(ArrivedPart { caller, part, attempt, bytes, came_at: core.now });
     }
 
     /// Stages a part at once. It asks for a turn only if there is then more to do than to wait for other hosts.
@@ -109,13 +109,13 @@ impl Writes {
         &mut self,
         caller: Caller,
         part: Push,
-        claims: PerTable<Claim>,
+        attempt: PushAttempt,
         primary: &Primary,
         core: &mut Core,
     ) {
         core.is_current = primary.has_lease(core);
         let (job, progress) = (tag_of(&part).job, self.rounds.progress);
-        let is_staged = self.stage(caller, part, claims, primary, core);
+        let is_staged = self.stage(caller, part, attempt, primary, core);
         let (spare_bytes, _) = primary.least_spare_memory(core);
         if !is_staged
             || self.rounds.progress != progress
@@ -170,7 +170,7 @@ impl Writes {
             if self.watermarks.of(id).is_some_and(|known| known.serial > 0 && known.calls < progress.calls) {
                 self.time.note_training(&progress.trained.difference(&progress.resting), shard);
             }
-            self.watermarks.hear(id, progress);
+            self.watermarks.hear(id, progress, shard);
         }
     }
 
@@ -209,9 +209,9 @@ impl Writes {
     /// Stages the parts that have come, and logs the rounds that are due.
     pub fn advance_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
         self.log_rounds(primary, core);
-        while let Some(ArrivedPart { caller, part, claims, bytes, .. }) = self.arrived.pop_front() {
+        while let Some(ArrivedPart { caller, part, attempt, bytes, .. }) = self.arrived.pop_front() {
             self.arrived_bytes -= bytes;
-            if self.stage(caller, part, claims, primary, core) {
+            if self.stage(caller, part, attempt, primary, core) {
                 self.log_rounds(primary, core);
             }
         }
@@ -226,7 +226,7 @@ impl Writes {
         &mut self,
         caller: Caller,
         part: Push,
-        claims: PerTable<Claim>,
+        attempt: PushAttempt,
         primary: &Primary,
         core: &mut Core,
     ) -> bool {
@@ -236,13 +236,13 @@ impl Writes {
         match self.decide_push(caller, &part, core) {
             Ok(Decision::Log) => {
                 let logged = self.writers.logged(part.writer).expect("it was just seen");
-                match self.rounds.stage(caller, part, claims, logged, primary, core) {
+                match self.rounds.stage(caller, part, attempt, logged, primary, core) {
                     Ok(()) => return true,
-                    Err(refusal) => caller.refuse(refusal, &mut core.out),
+                    Err(refusal) => self.refuse(caller, refusal, core),
                 }
             }
             Ok(Decision::Wait) => {
-                self.waiters.add(caller, part.max_bytes() + claims.max_bytes(), core.log.tip())
+                self.waiters.add(caller, part.max_bytes() + attempt.max_bytes(), core.log.tip())
             }
             Ok(Decision::Reply) => answer(caller, LogIndex(0), core),
             Err(refusal) => caller.refuse(refusal, &mut core.out),
@@ -262,7 +262,7 @@ impl Writes {
         // All hosts of a round are refused, so none is left waiting for the others.
         for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now, &mut core.out.stats)
         {
-            round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
+            self.refuse_parts(round, &refusal, core);
         }
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
@@ -281,13 +281,11 @@ impl Writes {
                 let round = self.rounds.take(job, core.now);
                 round.callers().zip(refusals).for_each(|(it, refusal)| it.refuse(refusal, &mut core.out));
             } else if growth > spare_bytes {
-                self.rounds
-                    .take(job, core.now)
-                    .callers()
-                    .for_each(|it| it.refuse(full.clone(), &mut core.out));
+                let round = self.rounds.take(job, core.now);
+                self.refuse_parts(round, &full, core);
             } else if let Err(refusal) = self.byte_limits.admit(self.rounds.tables(job), growth, shard) {
                 let round = self.rounds.take(job, core.now);
-                round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
+                self.refuse_parts(round, &refusal, core);
             } else if !self.scheduler.growth.delays(growth, ready_bytes) {
                 self.log_round(job, growth, primary, core);
             }
@@ -315,6 +313,28 @@ impl Writes {
         rest.into_iter().for_each(|rest| self.rounds.put_back(job, rest));
     }
 
+    fn refuse(&mut self, caller: Caller, refusal: Refusal, core: &mut Core) {
+        if let (Refusal::Full(_), Caller::Worker { subject: Subject::Push(writer, _), .. }) =
+            (&refusal, caller)
+            && let (Some(progress), Some(shard)) = (self.watermarks.of(writer), core.state.shard())
+        {
+            self.time.note_refusal(&progress.trained, shard);
+        }
+        caller.refuse(refusal, &mut core.out);
+    }
+
+    /// Refuses a `round` that was just taken away. If that is to be for good, it stays until all of its hosts have come.
+    fn refuse_parts(&mut self, mut round: OpenRound, refusal: &Refusal, core: &mut Core) {
+        match *refusal {
+            Refusal::Full(full) if round.is_last_try() => {
+                round.give_up(full, &mut core.out.stats);
+                self.rounds.put_back(round.job(), round);
+                core.wake_by(core.now);
+            }
+            _ => round.callers().for_each(|it| self.refuse(it, refusal.clone(), core)),
+        }
+    }
+
     /// Its hosts hear of this only once it is committed, so none can deliver what another was refused.
     fn refuse_round(
         &mut self,
@@ -325,7 +345,10 @@ impl Writes {
     ) {
         let writers = round.members().values().map(|it| it.writer).collect();
         self.log(LogEntry::RefuseRound { writers, oversized }, primary, core);
-        core.out.stats.invalid += 1;
+        match oversized.full {
+            Some(_) => core.out.stats.refused_full += 1,
+            None => core.out.stats.invalid += 1,
+        }
         for member in round.members().values() {
             self.waiters.add(round.caller(member, member.staged), 0, core.log.tip());
         }
@@ -365,19 +388,25 @@ impl Writes {
             };
             match self.decide(&write, primary, core) {
                 Ok(Decision::Log) if growth > spare_bytes => {
-                    write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
+                    self.refuse(write.caller, Refusal::Full(Full::Memory(fullest)), core);
                 }
                 Ok(Decision::Log) => self.log_write(write, growth, primary, core),
                 Ok(Decision::Wait) => self.waiters.add(write.caller, write.bytes, core.log.tip()),
                 Ok(Decision::Reply) => answer(write.caller, LogIndex(0), core),
-                Err(refusal) => write.caller.refuse(refusal, &mut core.out),
+                Err(refusal) => self.refuse(write.caller, refusal, core),
             }
         }
         let is_waiting = |id| self.held.holds(id) || self.rounds.staged(id).is_some();
         for entry in self.writers.search(is_waiting, &mut self.watermarks, core) {
-            core.out.stats.writers_expired += u64::from(matches!(entry, LogEntry::Close { .. }));
+            core.out.stats.writers_expired += 1;
             self.log(entry, primary, core);
             self.writers.last_expiry = core.log.tip();
+        }
+        for entry in core.state.shard().map(|shard| self.watermarks.take_silences(shard)).unwrap_or_default()
+        {
+            // A silence goes on from the log's time, which must not lag.
+            self.time.tick(primary, core);
+            self.log(entry, primary, core);
         }
     }
 
@@ -464,6 +493,11 @@ impl Writes {
         for push in entry.pushes() {
             core.out.stats.pushes += 1;
             core.out.stats.rows_pushed += push.rows.count() as u64;
+            if self.time.has_refusals()
+                && let Some(progress) = self.watermarks.of(push.writer).filter(|_| !push.rows.is_empty())
+            {
+                self.time.note_room(&progress.trained);
+            }
             let writer = self.writers.get_mut(push.writer).expect("its sequence was checked");
             (writer.logged, writer.last_seen) = (writer.logged.max(push.sequence), core.now);
             planted!(Bug::PlainPushLeavesTwin, continue);

@@ -106,7 +106,7 @@ impl Writers {
         slice
     }
 
-    /// What has to be logged about a writer's silence, if anything.
+    /// The entry that closes a writer, if it has been silent for too long.
     fn judge_silence(
         &mut self,
         id: WriterId,
@@ -124,15 +124,7 @@ impl Writers {
             self.see(shard, id, core.now);
         }
         let writer = self.known.get(&id).filter(|writer| !writer.is_closing)?;
-        let is_logged = shard.logged_silence(id).is_some();
-        if core.now < writer.last_seen + core.config.writer_expiry {
-            let is_back = is_logged && writer.connection.is_some();
-            return is_back.then_some(LogEntry::Silence { writer: id, lasted: Duration::ZERO });
-        }
-        match watermarks.silence_if_awaited(shard, id) {
-            None => Some(LogEntry::Close { writer: id }),
-            Some(lasted) if !is_logged && !lasted.is_zero() => Some(LogEntry::Silence { writer: id, lasted }),
-            Some(_) => None,
-        }
+        let is_silent = core.now >= writer.last_seen + core.config.writer_expiry;
+        (is_silent && !watermarks.is_awaited(shard, id)).then_some(LogEntry::Close { writer: id })
     }
 }

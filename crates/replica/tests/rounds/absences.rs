@@ -39,6 +39,17 @@ fn a_host_has_gone_once_its_connection_has_stayed_closed_and_a_silent_one_has_no
 }
 
 #[test]
+fn a_primary_without_its_lease_names_no_host_even_when_it_is_asked() {
+    let (mut cluster, [a, _, c]) = job_in_its_second_step(0);
+    cluster.is_cut = true;
+    cluster.disconnect(c.connection);
+    cluster.wait(6 * SECOND);
+    cluster.told(a);
+    let told = cluster.push(a, a.part(3, 1, Part::First, 1.0));
+    assert!(!told.iter().any(|it| matches!(it, ReplyBody::Waiting { .. })), "{told:?}");
+}
+
+#[test]
 fn a_slow_host_that_has_reconnected_has_not_gone_whichever_is_heard_of_first() {
     let (mut cluster, [a, b, c]) = job_in_its_second_step(0);
     cluster.disconnect(b.connection);

@@ -8,7 +8,9 @@ use super::*;
 impl Cluster {
     fn step_holding(&mut self, host: Host, step: u64, held: u64) {
         for (sequence, part) in [(2 * step + 1, Part::First), (2 * step + 2, Part::Last)] {
-            self.push(host, Push { held, ..host.part(sequence, step, part, 1.0) });
+            let mut part = Push { held, ..host.part(sequence, step, part, 1.0) };
+            part.tag.as_mut().unwrap().is_newcomer = step == 0;
+            self.push(host, part);
         }
     }
 
@@ -63,7 +65,7 @@ fn one_that_is_not_connected_is_named_for_longer_than_a_redial_takes_but_not_for
 }
 
 #[test]
-fn one_that_has_expired_is_named_as_dead_until_another_takes_its_place() {
+fn one_that_has_expired_is_named_as_dead_until_it_is_back_in_its_rounds() {
     for is_connected in [false, true] {
         let (mut cluster, [_, holder]) = with_a_holder();
         if !is_connected {
@@ -71,8 +73,10 @@ fn one_that_has_expired_is_named_as_dead_until_another_takes_its_place() {
         }
         cluster.wait(2 * EXPIRY);
         assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![1]));
-        let successors: [Host; 2] = cluster.job(1);
-        successors.into_iter().for_each(|host| cluster.step_holding(host, 0, 0));
+        for host in cluster.job::<2>(1) {
+            cluster.push(host, host.part(1, 1, Part::First, 1.0));
+            cluster.push(host, host.part(2, 1, Part::Last, 1.0));
+        }
         assert!(cluster.dead_hosts().is_empty());
     }
 }
@@ -94,11 +98,20 @@ fn a_dead_host_is_still_named_after_a_failover_before_or_after_its_writer_expire
 }
 
 #[test]
-fn one_whose_place_was_taken_before_it_expired_is_not_named() {
-    let (mut cluster, [_, holder]) = with_a_holder();
-    cluster.disconnect(holder.connection);
-    let successors: [Host; 2] = cluster.job(1);
-    successors.into_iter().for_each(|host| cluster.step_holding(host, 0, 0));
-    cluster.wait(2 * EXPIRY);
-    assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![]));
+fn one_whose_place_another_process_takes_is_named_as_dead_for_good() {
+    for expires_first in [false, true] {
+        let (mut cluster, [_, holder]) = with_a_holder();
+        cluster.disconnect(holder.connection);
+        if expires_first {
+            cluster.wait(2 * EXPIRY);
+        }
+        for _ in 0..2 {
+            let successors: [Host; 2] = cluster.job(1);
+            successors.into_iter().for_each(|host| cluster.step_holding(host, 0, 0));
+            assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![1]));
+            cluster.wait(2 * EXPIRY);
+            cluster.fail_over();
+            assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![1]));
+        }
+    }
 }

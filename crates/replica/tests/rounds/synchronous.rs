@@ -387,6 +387,32 @@ fn a_full_server_opens_no_round_but_takes_every_part_of_an_open_one() {
 }
 
 #[test]
+fn a_round_that_lacks_room_at_one_hosts_last_try_is_refused_for_good_to_all_however_late_they_come() {
+    for has_headroom in [true, false] {
+        let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
+        let [a, b] = cluster.job(1);
+        cluster.replica().set_memory_share(MemoryShare { rows_bytes: 4 << 20, queue_bytes: usize::MAX });
+        cluster.replica().set_headroom(Headroom { memory: has_headroom, disk: true });
+        let last_try = embank_wire::PushAttempt { is_last_try: true, ..Default::default() };
+        cluster.deliver(a.connection, RequestBody::Push(large(first(a), 8 << 20), last_try));
+        assert_eq!(cluster.told(a), []);
+        cluster.replica().set_headroom(Headroom { memory: true, disk: true });
+        for (host, part) in [(a, last(a)), (b, first(b)), (b, last(b))] {
+            cluster.deliver(host.connection, RequestBody::Push(large(part, 4096), Default::default()));
+        }
+        cluster.fail_over();
+        for host in [a, b] {
+            let told = cluster.push(host, Push { tag: None, ..large(first(host), 4096) });
+            let [.., ReplyBody::Closed { applied: Sequence(0), oversized: Some(why), .. }] = told[..] else {
+                panic!("{told:?}")
+            };
+            assert_eq!(why.full, Some(Full::Memory(ServerId(0))));
+        }
+        assert_eq!(cluster.updates(), 0);
+    }
+}
+
+#[test]
 fn a_round_whose_rows_might_not_fit_is_refused_to_all_of_its_hosts() {
     let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
     let [a, b] = cluster.job(1);

@@ -231,6 +231,62 @@ fn failovers_do_not_make_expiry_wait_for_a_dead_host_for_ever() {
 }
 
 #[test]
+fn no_failover_restarts_the_wait_for_a_silent_host_however_soon_it_follows_the_last() {
+    let (mut cluster, _) = Holder::at_age(215);
+    for _ in 0..14 {
+        assert!(cluster.rows() == 1 || cluster.now > Time::default() + 240 * SECOND, "it has its time");
+        cluster.wait(3 * SECOND);
+        cluster.fail_over();
+    }
+    assert_eq!(cluster.rows(), 0);
+}
+
+#[test]
+fn a_host_that_a_new_primary_heard_late_has_its_whole_time_under_the_next() {
+    let (mut cluster, holder) = Holder::at_age(190);
+    holder.pause(&mut cluster, 50);
+    cluster.fail_over();
+    cluster.wait(20 * SECOND);
+    holder.report(&mut cluster, holder.date, 1);
+    cluster.fail_over();
+    cluster.wait(24 * SECOND);
+    assert_eq!(cluster.rows(), 1);
+}
+
+#[test]
+fn no_failover_restarts_the_wait_for_a_hung_host() {
+    let (mut cluster, holder) = Holder::at_age(190);
+    for tens in 1..=23 {
+        cluster.wait(10 * SECOND);
+        cluster.fail_over();
+        let (trained, watermark) = ([TABLE].into_iter().collect(), holder.date);
+        let progress = Progress { serial: 2, trained, watermark, calls: 1, ..Progress::default() };
+        holder.send(&mut cluster, Progress { still_since: holder.date, ..progress });
+        assert!(cluster.rows() == 1 || tens >= 20, "after {tens}0 s");
+    }
+    assert_eq!(cluster.rows(), 0);
+}
+
+#[test]
+fn steps_whose_updates_find_no_room_age_no_row() {
+    let mut cluster = Cluster::new().in_training();
+    cluster.set_retention(Some(TTL), None);
+    cluster.update(0..10, 1);
+    let host = cluster.trainer.unwrap();
+    let push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
+    cluster.replica().set_headroom(embank_replica::Headroom { memory: false, disk: true });
+    for _ in 0..60 {
+        cluster.push(host, push.clone());
+        cluster.wait(5 * SECOND);
+    }
+    assert_eq!(cluster.rows(), 10);
+    cluster.replica().set_headroom(embank_replica::Headroom { memory: true, disk: true });
+    cluster.push(host, push);
+    cluster.wait(300 * SECOND);
+    assert_eq!(cluster.rows(), 0);
+}
+
+#[test]
 fn a_host_that_was_silent_once_has_its_whole_time_again_after_a_failover() {
     let (mut cluster, holder) = Holder::at_age(190);
     cluster.wait(15 * SECOND);

@@ -32,6 +32,17 @@ impl Shard {
         let EarlierRound { step, hosts, is_exact, rules, .. } = *round;
         let (rates, overlaps) = (round.rates.iter().copied().collect(), round.overlaps.clone());
         let pushes = round.pushes.iter().map(|push| self.upgrade_push(push)).collect();
-        Round { step, hosts, rates, pushes, is_exact, overlaps, rules, window: None, echo: None }
+        Round {
+            step,
+            hosts,
+            rates,
+            pushes,
+            is_exact,
+            overlaps,
+            rules,
+            window: None,
+            echo: None,
+            newcomers: Vec::new(),
+        }
     }
 }

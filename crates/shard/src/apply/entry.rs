@@ -61,7 +61,7 @@ pub enum LogEntry {
     RetiredShutOut(Retired),
     /// A stage of a load. No write is logged behind it until it is applied.
     Fence(Fence),
-    /// A writer that expiry waits for has been silent for so long, or with 0 has been heard again. Without this, every
+    /// A writer that expiry may wait for has been silent for so long, or with 0 has been heard again. Without this, every
     /// failover would give a dead host its whole time again.
     Silence { writer: WriterId, lasted: Duration },
     /// A plain push, as it came off the wire.
@@ -72,7 +72,7 @@ pub enum LogEntry {
     CatalogChange(CatalogChange),
     /// The tables' job has taken so many steps without a gradient, and could not note that beside its save.
     CountSteps { tables: Vec<TableId>, steps: u32 },
-    /// Closes the writers of all hosts of a round that was too large. Each hears why, from whichever primary it asks.
+    /// Closes the writers of all hosts of a round that was too large, or found no room. Each hears why, from whichever primary it asks.
     RefuseRound { writers: Vec<WriterId>, oversized: OversizedStep },
 }
 
@@ -134,6 +134,7 @@ impl LogEntry {
             Self::RefuseRound { writers, .. } => size_of_val(&writers[..]),
             Self::Round(round) => {
                 round.overlaps.bytes()
+                    + size_of_val(&round.newcomers[..])
                     + round.rates.max_bytes()
                     + round.window.as_ref().map_or(0, |it| it.bytes())
             }

@@ -47,6 +47,8 @@ pub struct Round {
     pub window: Option<Box<WindowRound>>,
     /// If the primary has measured it. See `watch.rs`.
     pub echo: Option<Echo>,
+    /// The hosts of a synchronous round that are [new](embank_wire::RoundTag::is_newcomer) to it, in order.
+    pub newcomers: Vec<u32>,
 }
 
 impl Round {
@@ -75,13 +77,16 @@ impl Round {
             overlaps.hosts = Forecast::overlaps(&forecasts, |id| salt_of(id).unwrap_or(ShardSalt(0)));
         }
         let window = WindowRound::of(&pushes).map(Box::new);
-        let mut rates = RoundRates::new(step);
+        let (mut rates, mut newcomers) = (RoundRates::new(step), Vec::new());
         for tag in pushes.iter_mut().filter_map(|push| push.tag.take()) {
+            if tag.is_newcomer && step.is_some() && newcomers.last() != Some(&tag.host) {
+                newcomers.push(tag.host);
+            }
             rates.add(&tag.rates);
             rates.bound_by(catalog);
         }
         let (rates, rules) = (rates.means(), Self::RULES);
-        Self { step, hosts, rates, pushes, is_exact, overlaps, rules, window, echo: None }
+        Self { step, hosts, rates, pushes, is_exact, overlaps, rules, window, echo: None, newcomers }
     }
 
     /// The hosts of a synchronous round, whose parts are in their order. Only the earlier steps of a drain may lack some
@@ -135,7 +140,7 @@ impl Shard {
             pushes.iter().for_each(|push| self.writers.note_step(push.writer, &round.rates, at.index));
             for (writer, seat) in round.seats() {
                 if matches!(self.writers.state(writer), WriterState::Open { .. }) {
-                    self.writers.seats.take(writer, seat);
+                    self.writers.seats.take(writer, seat, round.newcomers.binary_search(&seat.host).is_ok());
                 }
             }
         }

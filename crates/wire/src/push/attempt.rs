@@ -18,6 +18,9 @@ pub struct PushAttempt {
     pub alone_since: PerTable<LogIndex>,
     /// How far the host has delivered its updates.
     pub progress: Progress,
+    /// A synchronous host has waited for room for as long as it will. If there is still none, the shard refuses the
+    /// step [for all hosts](crate::OversizedStep). No host gives a part up by itself, since the others' might then be applied.
+    pub is_last_try: bool,
 }
 
 impl PushAttempt {

@@ -81,6 +81,9 @@ pub struct RoundTag {
     pub is_continued: bool,
     /// In the final push of a [`Part::Window`].
     pub window: Option<Box<WindowPart>>,
+    /// The host has yet to see a round of this term close on this shard. So if another writer has had its number, that
+    /// was another process.
+    pub is_newcomer: bool,
 }
 
 /// A host's part in a round.

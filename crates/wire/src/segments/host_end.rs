@@ -121,7 +121,7 @@ impl HostEnd {
 
     fn push<'a>(&mut self, push: &'a Push, attempt: &PushAttempt, said: &mut Said<'a>) -> PushBody {
         let Push { sequence, held, ref rows, writer: _, tag: _, author: _, is_solo: _ } = *push;
-        let PushAttempt { alone_since, claims: _, progress: _ } = attempt;
+        let PushAttempt { alone_since, claims: _, progress: _, is_last_try } = attempt;
         let rows = self.columns(&rows.ids, &rows.blocks, rows.has_compact_block().then_some(Remember::No));
         let forecast = push.forecast().map(|forecast| {
             let (pushes, reads, is_compact) = (&forecast.pushes.0, &forecast.reads.0, forecast.is_compact);
@@ -133,7 +133,15 @@ impl HostEnd {
             }
         });
         let window = push.window().map(|window| Box::new(self.window(window, said)));
-        PushBody { sequence, held, rows, forecast, alone_since: alone_since.clone(), window }
+        PushBody {
+            sequence,
+            held,
+            rows,
+            forecast,
+            alone_since: alone_since.clone(),
+            window,
+            is_last_try: *is_last_try,
+        }
     }
 
     /// The nominees enter the ring, so the push two windows later need only name them.
@@ -190,8 +198,17 @@ fn about(
     progress: &Progress,
 ) -> (AboutHost, AboutShard) {
     let Request { shard, cluster, history, seen, ref tables, heard, body: _ } = *request;
-    let Progress { serial, ref trained, watermark, calls, ref name, ref resting, is_undrained, ref kept } =
-        *progress;
+    let Progress {
+        serial,
+        ref trained,
+        watermark,
+        calls,
+        ref name,
+        ref resting,
+        is_undrained,
+        ref kept,
+        still_since,
+    } = *progress;
     (
         AboutHost {
             cluster,
@@ -203,7 +220,7 @@ fn about(
             resting: resting.clone(),
             is_undrained,
         },
-        AboutShard { shard, writer, seen, heard, serial, watermark, calls, kept: kept.clone() },
+        AboutShard { shard, writer, seen, heard, serial, watermark, calls, kept: kept.clone(), still_since },
     )
 }
 

@@ -71,6 +71,7 @@ pub(super) struct AboutShard {
     pub watermark: LogIndex,
     pub calls: u64,
     pub kept: TableMap<LogIndex>,
+    pub still_since: LogIndex,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +90,7 @@ pub(super) struct PushBody {
     pub forecast: Option<ForecastBody>,
     pub alone_since: PerTable<LogIndex>,
     pub window: Option<Box<WindowBody>>,
+    pub is_last_try: bool,
 }
 
 #[derive(Serialize, Deserialize)]

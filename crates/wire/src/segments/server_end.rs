@@ -141,7 +141,7 @@ impl<'a> Requests<'a> {
 
     fn push(
         &mut self,
-        PushBody { sequence, held, mut rows, forecast, alone_since, window }: PushBody,
+        PushBody { sequence, held, mut rows, forecast, alone_since, window, is_last_try }: PushBody,
     ) -> Result<RequestBody, Malformed> {
         let rows = PushedRows { ids: self.ids(&mut rows)?, blocks: rows.blocks, verdicts: None };
         let AboutPushes { mut tag, claims, is_solo } = self.pushes.clone();
@@ -155,7 +155,10 @@ impl<'a> Requests<'a> {
         }
         let (writer, author) = (self.shard.writer.unwrap_or_default(), self.host.author);
         let push = Push { writer, sequence, tag, rows, author, is_solo, held };
-        Ok(RequestBody::Push(push, PushAttempt { claims, alone_since, progress: self.progress() }))
+        Ok(RequestBody::Push(
+            push,
+            PushAttempt { claims, alone_since, progress: self.progress(), is_last_try },
+        ))
     }
 
     fn window(&mut self, window: WindowBody) -> Result<WindowPart, Malformed> {
@@ -192,6 +195,7 @@ impl<'a> Requests<'a> {
             resting: host.resting.clone(),
             is_undrained: host.is_undrained,
             kept: self.shard.kept.clone(),
+            still_since: self.shard.still_since,
         }
     }
 

@@ -67,6 +67,8 @@ pub(crate) struct Shard {
     pub joints: Joints,
     pub calendar: Calendar,
     expected: ExpectedPushes,
+    /// Whether a round of the present term has closed.
+    pub has_closed_round: bool,
     /// If a synchronous job is in windows.
     pub windows: Option<Windows>,
     /// Answers that wait for their step to be recorded.
@@ -105,6 +107,8 @@ pub(crate) struct Shard {
     flush_timer: FlushTimer,
     /// When the host leaves its job, even if its round is still open.
     pub leaves_at: Option<Time>,
+    /// That time, as long as it may yet be put off.
+    leaves_at_first: Option<Time>,
     /// The pushes that a host made before it left its job, of which no entry knows.
     pub left_after: u64,
     /// The tables whose copies may be wrong, and those that hold too much. They are dropped once no step is under way.
@@ -130,6 +134,7 @@ impl Shard {
             joints: Joints::default(),
             calendar: Calendar::new(config.first_step()),
             expected: ExpectedPushes::default(),
+            has_closed_round: false,
             windows: None,
             parked: Vec::new(),
             changes: 0,
@@ -151,6 +156,7 @@ impl Shard {
             flushes: Flushes::default(),
             flush_timer: FlushTimer::new(config.cache.flush_interval),
             leaves_at: None,
+            leaves_at_first: None,
             left_after: 0,
             spoiled: Vec::new(),
             overfull: Vec::new(),

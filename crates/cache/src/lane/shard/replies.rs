@@ -87,6 +87,7 @@ impl Shard {
                     self.step.saturating_sub(1)
                 )),
                 StreamEvent::RoundClosed => {
+                    self.has_closed_round = true;
                     claims::close_round(lane, self);
                     continue;
                 }

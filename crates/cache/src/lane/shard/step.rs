@@ -149,7 +149,8 @@ impl Shard {
             return;
         }
         claims::begin_step(lane, self, &step.joint);
-        self.watermark.note_step(&step.joint, &step.tables);
+        self.watermark.note_step(&step.joint);
+        self.watermark.note_training(&step.tables);
         self.watermark.finish_calls_of(&step.joint);
         for &cohort in step.replaced.iter().chain(&step.finished).chain([&step.cohort.id]) {
             self.release(lane, cohort);
@@ -226,7 +227,7 @@ impl Shard {
         };
         let Some(step) = self.queued.take_if(|_| is_due) else { return false };
         self.note_closed_rounds();
-        self.watermark.note_step(&step.joint, &step.tables);
+        self.watermark.note_step(&step.joint);
         self.drop_spoiled_copies(lane);
         if self.mode != Mode::Synchronous {
             // A host that has left its rounds can hear no verdict.
@@ -372,6 +373,8 @@ impl Shard {
         }
         let Stepping { step, joint, mut plan, date, is_skipped, due, .. } = stepping;
         let round = round(&step, &joint, date, is_skipped);
+        let none = TableSet::default();
+        self.watermark.note_training(if is_skipped { &none } else { &step.tables });
         match self.mode {
             Mode::Solo => {
                 solo::plan_cold_rows(&mut plan, lane, &self.news, self.step - 1);

@@ -1,7 +1,7 @@
 //! Leaving a job's rounds, and beginning those of its next term.
 
 use embank_planted::planted;
-use embank_wire::ReadKind;
+use embank_wire::{ReadKind, Time};
 
 use super::Shard;
 use crate::command::StepVerdict;
@@ -11,9 +11,21 @@ use crate::lane::policy::leased::{self, Calendar};
 use crate::lane::writing;
 
 impl Shard {
+    /// Gives the open round until this `time`, unless the host is leaving already.
+    pub fn leave_by(&mut self, time: Time) {
+        if self.leaves_at.is_none() {
+            (self.leaves_at, self.leaves_at_first) = (Some(time), Some(time));
+        }
+    }
+
     /// Turns the host solo once its last round has closed, or has had its time. All that it holds goes as plain pushes.
     /// The lane may `have_step_to_come` that was complete before the job ended, and so belongs in a round.
     pub fn leave_if_due(&mut self, lane: &mut Common, has_step_to_come: bool) {
+        // A round that lacks room is about to get its verdict. As a plain push, this host's part might fit by itself.
+        let first = self.leaves_at_first.take_if(|at| *at <= lane.now);
+        if first.is_some() && first == self.leaves_at && self.stream.pushes.awaits_room() {
+            self.leaves_at = Some(lane.now + lane.config.leave_timeout / 2);
+        }
         let has_step = has_step_to_come || self.queued.as_ref().is_some_and(|step| !step.is_after_leaving);
         let is_in_round = self.is_in_round() || has_step;
         if self.leaves_at.take_if(|at| !is_in_round || *at <= lane.now).is_none() || self.mode == Mode::Solo {
@@ -53,7 +65,7 @@ impl Shard {
     /// Begins the term that the lane is now configured for, in which the host may have a new author.
     pub fn begin_term(&mut self, lane: &mut Common, has_new_author: bool) {
         (self.mode, self.step, self.shared_until) = (lane.config.mode(), lane.config.first_step(), 0);
-        self.calendar = Calendar::new(self.step);
+        (self.calendar, self.has_closed_round) = (Calendar::new(self.step), false);
         // An answer that is on its way has the clocks of the earlier author.
         self.stream.reads.handle_reset();
         self.news.forget_clocks();

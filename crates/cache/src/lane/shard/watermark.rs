@@ -21,6 +21,8 @@ use crate::stream::Pushes;
 
 /// An overtaken update that is younger than this only brings a warning, so that a hitch ends no job.
 const HITCH: Duration = Duration::from_secs(60);
+/// A shorter wait between two calls is not worth a word to the shard.
+const STANDSTILL: Duration = Duration::from_secs(1);
 
 /// All tables that the host trains share one watermark, so a request does not grow with their number. Only a table
 /// with a `ttl` whose lookup is older than that gets one of its own.
@@ -41,6 +43,8 @@ pub(crate) struct Watermark {
     /// What was last reported, and whether something besides the watermark has changed since.
     progress: Progress,
     has_changed: bool,
+    /// When a report last had a change, and the position that the host had seen by then.
+    moved_at: (Time, LogIndex),
     /// The tables that the latest calls have stepped, and whether a request has told of those calls.
     stepped: TableSet,
     are_steps_reported: bool,
@@ -107,12 +111,16 @@ impl Watermark {
         self.progress.is_undrained = self.steps_to_drain > 0;
     }
 
-    /// Notes a `step` with gradients for these `tables`, on whichever shards.
-    pub fn note_step(&mut self, step: &JointStep, tables: &TableSet) {
+    /// Notes that a `step` has begun. It may yet be void, so it makes no row age.
+    pub fn note_step(&mut self, step: &JointStep) {
         self.steps_to_drain = match step.tables.is_empty() {
             true => self.steps_to_drain.saturating_sub(step.steps()),
             false => step.steps_to_drain.into(),
         };
+    }
+
+    /// Notes that a step counts, and had gradients for these `tables`, on whichever shards.
+    pub fn note_training(&mut self, tables: &TableSet) {
         self.count_call(tables);
     }
 
@@ -213,7 +221,7 @@ impl Watermark {
     /// The next history's positions mean something else.
     pub fn end_history(&mut self) {
         self.calls.iter_mut().for_each(|it| it.1.position = LogIndex(0));
-        (self.table_dates, self.evictions) = Default::default();
+        (self.table_dates, self.evictions, self.progress.still_since, self.moved_at) = Default::default();
     }
 
     /// What a request says that is sent now, by a host that has `seen` this position and has `trained` these tables.
@@ -245,7 +253,13 @@ impl Watermark {
         if is_new && !trained.is_empty() {
             (self.progress.serial, self.has_changed) = (self.progress.serial + 1, false);
             (self.progress.watermark, self.progress.trained) = (watermark, trained.clone());
-            self.progress.kept = kept;
+            (self.progress.kept, self.progress.still_since, self.moved_at) = (kept, LogIndex(0), (now, seen));
+        } else if self.progress.still_since == LogIndex(0)
+            && now - self.moved_at.0 >= STANDSTILL
+            && seen > self.moved_at.1
+            && !trained.is_empty()
+        {
+            (self.progress.serial, self.progress.still_since) = (self.progress.serial + 1, seen);
         }
         self.progress.clone()
     }
