@@ -27,8 +27,8 @@ const ROLES: &Needs =
     &[(Reader, "Worker Counter"), (Worker, "Saver"), (Owner, "Operator"), (Operator, "Node")];
 const CALLS: &Needs = &[
     (Reader, "Watch OpenTable FindTable ListTables AllTables Status Workers Grant"),
-    (Worker, "Catalog SetSpec SetSpecialIds CannotReach"),
-    (Owner, "DropTable ReplaceCatalog ProveOperator"),
+    (Worker, "Revocations Catalog SetSpec SetSpecialIds CannotReach"),
+    (Owner, "RevokeAgain DropTable ReplaceCatalog ProveOperator"),
     (Operator, "Drain Forget AcceptLoss RewriteMap Init SetThirdHolder Revoke LimitBytes"),
 ];
 /// `Transfer` needs what its request does.
