@@ -45,3 +45,24 @@ def test_so_does_the_first_step_under_in_backward(make_table):
     optimizer.drain()
     assert place > 50
     assert table.read(range(place + 1))[0][:, 0].tolist() == [1] * (place + 1)
+
+
+def test_so_does_one_whose_dense_rule_raised_after_the_rows_had_stepped(make_table, monkeypatch):
+    def run_out_of_memory(*_args, **_options):
+        raise torch.OutOfMemoryError
+
+    table, bias = make_table(optimizer=embank.Sgd(1), init=embank.Zeros()), torch.nn.Parameter(torch.zeros(1))
+    model = Embedding(table)
+    optimizer = Optimizer(model, dense=torch.optim.SGD([*model.parameters(), bias], 1))
+    for failures in range(3):
+        optimizer.zero_grad()
+        (-model(torch.tensor([failures])).sum() - bias.sum()).backward()
+        with monkeypatch.context() as patch:
+            patch.setitem(torch.optim.SGD._init_group.__globals__, "sgd", run_out_of_memory)
+            for _ in range(failures):
+                with pytest.raises(torch.OutOfMemoryError):
+                    optimizer.step()
+        optimizer.step()
+    optimizer.step()  # A second step on one gradient, on purpose.
+    optimizer.drain()
+    assert (table.read(range(3))[0][:, 0].tolist(), bias.item()) == ([1, 1, 2], 4)

@@ -13,6 +13,7 @@ import torch
 import torch.distributed as dist
 from ranks import spawn
 from torch import nn
+from torch.distributed.fsdp import fully_shard
 
 import embank
 import embank.serving
@@ -112,6 +113,34 @@ def test_committed_steps_are_those_of_plain_pytorch_and_a_failed_one_moves_nothi
         state, steps, trainers = torch.load(tmp_path / f"result-{process}")
         assert (steps, trainers) == (STEPS - 1, ranks)
         torch.testing.assert_close(state, dict(plain.state_dict()))
+
+
+def meet_a_nan_under_fsdp(process, address, lighthouse, folder, is_wrapped):
+    replica, rank = divmod(process, 2)
+    manager = start_replica(replica, folder, lighthouse, rank, 2, init_sync=False)
+    with embank.connect(address, cache=embank.CacheConfig(wire="f32")) as client:
+        model = fully_shard(nn.Sequential(embank.torch.Embedding(client.table("counts")), nn.PReLU(init=1)))
+        ours = embank.torch.Optimizer(model, dense=torch.optim.SGD(model[1].parameters(), 0), members=manager)
+        optimizer = torchft.Optimizer(manager, ours) if is_wrapped else ours
+        for step in range(3):
+            optimizer.zero_grad()
+            weight = torch.nan if (step, process) == (1, 3) else -4
+            (model(torch.tensor([4 * step + process])) * weight).sum().backward()
+            if step == 1:
+                with pytest.raises(ValueError, match="must be finite"):
+                    optimizer.step()
+                optimizer.zero_grad()
+            optimizer.step()
+        ours.drain()
+        manager.shutdown(wait=False)
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_under_fsdp_a_nan_on_one_rank_raises_in_every_replica_and_moves_no_row(client, tmp_path, is_wrapped):
+    table = client.table("counts", 1, optimizer=embank.Sgd(1), init=embank.Zeros())
+    with lighthouse(2) as address:
+        spawn(meet_a_nan_under_fsdp, (client.address, address, tmp_path, is_wrapped), 4)
+    assert table.read(range(12))[0].flatten().tolist() == [1] * 4 + [0] * 4 + [1] * 4
 
 
 def come_and_go(replica, address, lighthouse, folder, is_async):

@@ -31,6 +31,8 @@ class Members:
     """Gives each table's learning rate."""
     device: Callable[[], torch.device]
     has_gradients: Callable[[], bool]
+    before_commit: Callable[[], None]
+    """If it raises, it does so on all ranks, and the step stays open."""
 
     def __init__(
         self,
@@ -93,6 +95,12 @@ class Members:
             self._manager.report_error(error)
             self._leave_rounds()
             return fetch(False)
+
+    def all_agree(self, is_sound: bool) -> bool:
+        """Whether the gradients of all ranks of all replica groups are sound."""
+        objections = torch.tensor([float(not all(self._ranks.gather(is_sound)))], device=self.device())
+        self._manager.allreduce(objections).wait()
+        return not objections.item()
 
     def commits(self) -> bool:
         """Whether the step counts. A step that raises afterwards can be repeated until it has ended."""

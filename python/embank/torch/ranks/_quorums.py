@@ -115,6 +115,8 @@ class Quorums:
         if followers:
             self._manager.start_quorum()
         self._offer_rates()
+        for it in followers:
+            it.before_commit()
         self._steps += 1
         if error := self._compare_rates():
             self._manager.report_error(error)

@@ -105,6 +105,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     _is_fused = False
     """Whether the tables step in the backward pass, whatever their weights say."""
     _is_cut_short = False
+    _have_rows_stepped = False
+    """Whether this call repeats one that raised after the rows had taken its step."""
     """Whether the rows' last step has yet to return. After an exception, a second call finishes it."""
 
     def __init__(
@@ -393,6 +395,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             manager, self.tables, self._ranks, host_timeout, self._label, drop_gradients, leave_tables_out
         )
         members.heal_with(load, take)
+        # A scaler has judged the gradients already.
+        members.before_commit = lambda: None if hasattr(self, "found_inf") else self._pusher.vote()
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
         members.has_gradients = lambda: any(it.grad is not None for it in model.parameters())
 
@@ -441,6 +445,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _step_eagerly(self, closure: Callable[[], Any] | None) -> Any:
         failed = self._failed if self._failed and not closure and self._failed.is_being_repeated() else None
+        self._have_rows_stepped = self._is_cut_short and (self._pusher.has_pushed or self._have_rows_stepped)
         self._failed, self._pusher.has_pushed = None, False
         step_rows, dense = partial(self._step_rows, failed), self.dense
         step = (
@@ -490,6 +495,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "Make it afterwards."
             )
         pending, present = self._pusher.pending(skipped)
+        if self._have_rows_stepped and not self._pusher.has_pushed:
+            pending = [it for it in pending if it.stage is not Stage.SPENT]
         if not self._is_cut_short:
             self._refuse_pushed_gradients(pending, present)
         self._is_cut_short = True

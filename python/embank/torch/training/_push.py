@@ -136,6 +136,14 @@ class Pusher:
         is_sound = all(it.own_largest is None or it.own_largest <= limit for it in merged)
         return is_sound and (not sizes or bool(torch.stack(sizes).amax() <= limit))
 
+    def vote(self) -> None:
+        """Before torchft's commit, which is final. FSDP2 tells no other rank of a NaN in this one's rows."""
+        for module in self._modules if is_fsdp_in_use() else ():
+            module._follow_fsdp()
+        members = self._trainer.members
+        if members and self._trainer.fsdp_units and not members.all_agree(self.is_sound(self.pending()[0])):
+            raise ValueError(UNSOUND)
+
     def skip(self, present: list[Sparse]) -> None:
         """Takes an empty step after an overflow. Other ranks may have had none, and would wait for it."""
         self._send([], present, None)
