@@ -421,8 +421,11 @@ impl ControlClient {
         let mut link = link.map_err(|error| link_error(address, error))?;
         self.was_admitted.store(true, Relaxed);
         loop {
-            let answer = exchange(address, &mut link, call).await?;
+            let mut answer: Answer = exchange(address, &mut link, call).await?;
             self.was_answered.store(true, Relaxed);
+            if let Some(routes) = answer.routes_mut() {
+                self.options.security.note_routes(&routes.coordinators);
+            }
             match answer {
                 Answer::AskAgain => {}
                 answer => return Ok(answer),

@@ -104,7 +104,8 @@ impl<'a> Greeted<'a> {
         let opened = Instant::now();
         let (token, namespace) =
             (secrets.own.first().cloned().unwrap_or_default(), security.namespace().clone());
-        sender.send(&Hello { role, token, namespace: namespace.clone(), wants_echo }).await?;
+        let coordinators = security.source.routed_by.lock().clone();
+        sender.send(&Hello { role, token, namespace: namespace.clone(), wants_echo, coordinators }).await?;
         if let Welcome::Denied(why) = receiver.receive_at_most(MAX_HELLO_BYTES).await? {
             return Err(Error::Denied(why));
         }
@@ -158,6 +159,7 @@ async fn handshake_as_server(
         sender.send(&Welcome::Denied(why.clone())).await?;
     }
     let (permit, role) = (verdict?, hello.role);
+    security.check_routed_here(&hello)?;
     sender.send(&Welcome::Accepted).await?;
     if hello.wants_echo {
         sender.send(&receiver.receive_at_most::<Bytes>(2 * ECHO_BYTES).await?).await?;

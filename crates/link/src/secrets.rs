@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use embank_wire::{Access, Secret, TokenId};
+use embank_wire::{Access, CoordinatorNames, Secret, TokenId};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ServerConfig};
@@ -47,6 +47,10 @@ pub(crate) struct Source {
     /// What a new certificate has to name.
     pub advertised: OnceLock<String>,
     pub revoked: Mutex<Revoked>,
+    /// On a server, its own.
+    pub own_coordinators: OnceLock<CoordinatorNames>,
+    /// On a caller, those of all routes that it has had from coordinators.
+    pub routed_by: Mutex<Option<CoordinatorNames>>,
 }
 
 /// The teams' tokens that any map has called revoked. An old map takes none back.

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_wire::{
-    Access, Denial, Grant, Hello, Message, Namespace, Permit, Reach, Revocations, Secret, TokenId,
+    Access, CoordinatorNames, Denial, Grant, Hello, Message, Namespace, Permit, Reach, Revocations, Secret,
+    TokenId,
 };
 
 use crate::secrets::{MAX_TOKEN_BYTES, Secrets, Source, parse_tokens};
@@ -186,6 +187,27 @@ impl Security {
     pub fn check_advertised(&self, address: &str) -> Result<(), Error> {
         let _ = self.source.advertised.set(address.into());
         self.source.secrets().certificate.as_ref().map_or(Ok(()), |own| tls::check_name(own, address))
+    }
+
+    /// Has a server turn away the callers whom another cluster's coordinators have sent.
+    pub fn set_coordinators(&self, addresses: &[String]) {
+        let _ = self.source.own_coordinators.set(CoordinatorNames::of(addresses));
+    }
+
+    /// Notes the `names` in a coordinator's routes. Returns whether this caller knows any now, without which no server takes it.
+    pub fn note_routes(&self, names: &CoordinatorNames) -> bool {
+        let mut routed_by = self.source.routed_by.lock();
+        let known = routed_by.get_or_insert_default();
+        known.add(names);
+        !known.is_empty()
+    }
+
+    pub(crate) fn check_routed_here(&self, hello: &Hello) -> Result<(), Error> {
+        match self.source.own_coordinators.get().zip(hello.coordinators.as_ref()) {
+            // It dials again, by when its routes may lead to its own cluster.
+            Some((own, theirs)) if !own.meet(theirs) => Err(Error::Closed),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn check_listening(&self, address: SocketAddr) -> Result<(), Error> {

@@ -34,6 +34,7 @@ pub(crate) struct Join {
     pub is_empty: bool,
     /// With `opening`: the marks that it has saved.
     pub marks: Vec<CommitMark>,
+    pub coordinators: embank_wire::CoordinatorNames,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

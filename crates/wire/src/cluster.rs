@@ -315,6 +315,8 @@ pub struct Routes {
     pub last_loss: History,
     /// Whether `embank.local()` runs the cluster, which then ends with a program. Only a coordinator's watch tells that.
     pub is_local: bool,
+    /// From a coordinator: those of the servers that have joined it.
+    pub coordinators: crate::CoordinatorNames,
 }
 
 impl Routes {

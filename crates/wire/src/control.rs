@@ -144,6 +144,19 @@ pub enum Answer {
     Revocations(crate::Revocations),
 }
 
+impl Answer {
+    /// Its routes, if it has any.
+    pub fn routes_mut(&mut self) -> Option<&mut Routes> {
+        match self {
+            Self::Routes(routes)
+            | Self::Table(_, routes)
+            | Self::OldTable(_, routes)
+            | Self::Listing(Listing { routes, .. }) => Some(routes),
+            _ => None,
+        }
+    }
+}
+
 /// How a host has left its seat at a coordinator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Departure {

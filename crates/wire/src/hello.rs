@@ -40,6 +40,45 @@ pub struct Hello {
     pub namespace: crate::Namespace,
     /// Once it is accepted it sends one large frame, and wants that back, to see whether the path carries full packets.
     pub wants_echo: bool,
+    /// Those of the routes that have led it here, if any have. A server whose own are others hangs up.
+    pub coordinators: Option<CoordinatorNames>,
+}
+
+/// Checksums of the coordinators' addresses, as servers spell them. They tell a cluster from a copy of its disks, whose
+/// map has the same id and leads to the same servers until its own have reported.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorNames {
+    /// The newest last.
+    checksums: Vec<u32>,
+}
+
+impl CoordinatorNames {
+    /// Beyond this the oldest go.
+    const MAX: usize = 64;
+
+    /// Those of a server's `--coordinator`.
+    pub fn of(addresses: &[String]) -> Self {
+        Self { checksums: addresses.iter().map(|it| crate::frame::checksum(it.as_bytes())).collect() }
+    }
+
+    /// Returns whether any of the `others` was new.
+    pub fn add(&mut self, others: &Self) -> bool {
+        let new =
+            Vec::from_iter(others.checksums.iter().take(Self::MAX).filter(|it| !self.checksums.contains(it)));
+        self.checksums.extend(new.iter().copied());
+        self.checksums.drain(..self.checksums.len().saturating_sub(Self::MAX));
+        !new.is_empty()
+    }
+
+    /// Whether the two have a coordinator in common.
+    pub fn meet(&self, others: &Self) -> bool {
+        self.checksums.iter().any(|it| others.checksums.contains(it))
+    }
+
+    /// Whether there are none, as at a coordinator that no server has joined.
+    pub fn is_empty(&self) -> bool {
+        self.checksums.is_empty()
+    }
 }
 
 /// The answer to a [`Hello`].

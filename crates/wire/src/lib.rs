@@ -56,7 +56,7 @@ pub use error::{Absence, Cause, DeltaFault, Error, FileFault, Full, Lost, Outage
 pub use forecast::{Forecast, InForecast, Overlap, RowList, RowListBuilder, RowMarks};
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
 pub use grant::{Grant, Revocations, TokenId};
-pub use hello::{Hello, Role, Secret, Welcome};
+pub use hello::{CoordinatorNames, Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
 pub use hot_rows::{HotRow, HotRows};
 pub use legacy::Retired;

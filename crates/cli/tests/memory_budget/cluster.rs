@@ -166,6 +166,7 @@ pub fn hello_and(requests: &[(&Request, usize)]) -> Vec<u8> {
             token: Default::default(),
             namespace: Default::default(),
             wants_echo: false,
+            coordinators: None,
         },
         &mut bytes,
     )

@@ -80,7 +80,11 @@ impl Watch {
         loop {
             match with.wait(link.receiver.receive()).await? {
                 Answer::Routes(routes) if routes.cluster == self.shared.cluster => {
+                    let may_follow = self.shared.options.security.note_routes(&routes.coordinators);
                     self.tell(Event::Routes(routes)).await;
+                    if !may_follow {
+                        return Err(with.trouble("no server has reported to it yet"));
+                    }
                     self.tell(Event::Coordinator(None)).await;
                 }
                 Answer::Routes(routes) => {

@@ -130,6 +130,9 @@ pub(super) async fn serve_connection(
             }
         };
         guard.present_answer(&mut answer, &coordinator.map().catalog);
+        if let Some(routes) = answer.routes_mut() {
+            routes.coordinators = coordinator.routes.borrow().coordinators.clone();
+        }
         link.sender.queue(&answer)?;
         drop(answer);
         invited = Instant::now();

@@ -320,8 +320,9 @@ impl MapSync {
             Some(due) => self.coordinator.for_servers.release(due),
             None => self.coordinator.for_servers.hold(map.clone()),
         }
-        let routes = Routes { is_local: self.coordinator.routes.borrow().is_local, ..map.routes() };
         self.coordinator.routes.send_if_modified(|old| {
+            let routes =
+                Routes { is_local: old.is_local, coordinators: old.coordinators.clone(), ..map.routes() };
             let is_news = Routes { revision: routes.revision, ..Routes::clone(old) } != routes;
             *old = Arc::new(routes);
             is_news

@@ -71,6 +71,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         }
         Err(error) => return Err(error.into()),
     };
+    coordinator.routes.send_if_modified(|routes| Arc::make_mut(routes).coordinators.add(&join.coordinators));
     link.sender.send(&CoordinatorMessage::Joined(joined(&coordinator.map(), identity))).await?;
 
     let member = Member { server: identity.server, incarnation: join.incarnation };

@@ -177,6 +177,7 @@ impl ClusterMap {
             history: self.catalog.history,
             last_loss: self.catalog.last_loss,
             is_local: false,
+            coordinators: Default::default(),
             addresses: servers.iter().map(|id| self.servers[id].contact.address.clone()).collect(),
             primaries: primaries.iter().map(|&id| place(id?)).collect(),
             successors: successors.iter().filter_map(|&(shard, id)| Some((shard, place(id)?))).collect(),

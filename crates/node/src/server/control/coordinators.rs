@@ -144,6 +144,7 @@ async fn exchange_messages(
         opening: Vec::new(),
         is_empty: false,
         marks: Vec::new(),
+        coordinators: embank_wire::CoordinatorNames::of(&server.coordinators),
     };
     let (mut link, _) = match join_at(address, &server.security, &join).await? {
         Ok(joined) => joined,

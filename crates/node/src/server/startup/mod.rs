@@ -113,6 +113,7 @@ impl Opened {
         // Nothing is gained by tearing the threads down, and dropping terabytes of rows takes long.
         let data_threads = Box::leak(Box::new(runtime)).handle().clone();
         let data_dir = DataDir::open(&settings.data, settings.machine.clone())?;
+        settings.security.set_coordinators(&settings.coordinators);
         let (addresses, security) = (settings.addresses.clone(), settings.security.clone());
         let (listeners, probes) =
             data_threads.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
@@ -126,6 +127,7 @@ impl Opened {
             opening: data_dir.shards()?,
             is_empty: false,
             marks: data_dir.saved_marks(),
+            coordinators: embank_wire::CoordinatorNames::of(&settings.coordinators),
         });
         say_starting(&data_threads, &settings.coordinators, &settings.security, &starting).await;
         Ok(Self { settings, data_threads, data_dir, listeners, endpoints, starting })
@@ -146,6 +148,7 @@ impl Opened {
             newest_map,
             opening: Vec::new(),
             marks: Vec::new(),
+            coordinators: embank_wire::CoordinatorNames::of(coordinators),
         };
         let mut marks = mpsc::channel(MAX_QUEUED);
         let asking = join.identity.zip(saved_map.clone()).map(|(identity, saved)| {
