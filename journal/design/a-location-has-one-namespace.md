@@ -18,11 +18,13 @@ checkpoint end the cluster's. The salt is no help, since it is the same in every
 - A live table has that id, or has replaced a table that had. A shard also says whether an id that the caller cannot see is in use.
 - Another manifest of the same cluster calls that id by a longer path. This needs no cluster, so a prune uses it too.
 
-A write or a restore is refused on either proof. Without one it goes ahead, with two precautions. A restore in a namespace asks for the tables if the manifest has several namespaces' tables.
+A write or a restore is refused on either proof. Without one it goes ahead, with three precautions. A manifest that has the caller's own path in a name counts as one from further up. A restore in a namespace asks for the tables if the manifest has several namespaces' tables.
 And a prune lets only the same table id supersede such a manifest's finished save.
 
 We first meant to translate a stray manifest's names, and restore from it. That fails in a team's location that has one stray checkpoint of the cluster: the team's `ads`
 would then have come from the root's. So the proofs only refuse, and the error names the checkpoint that is probably wanted.
+
+Our first version waited for the shard to have the latest catalog before it asked about an id. That call needs the owner's token, so a job with the workers' could not have saved after the upgrade.
 
 One case stays open. A team's old checkpoint, in a location with no other evidence and on a new cluster, restores in the root as it did before.
 

@@ -303,3 +303,40 @@ def test_a_restore_into_an_empty_namespace_checks_for_room(connect: Connect, tmp
         wait_until(lambda: all(it["usage"] for it in prod.status()["servers"]), "the server has reported")
         with pytest.raises(embank.Full, match="beside the live tables"):
             team.restore(url)
+
+
+@pytest.mark.parametrize("whose", ["the workers'", "a team's"])
+def test_a_job_goes_on_after_the_last_releases_checkpoints_of_tables_that_are_gone(
+    tmp_path: Path, whose: str
+) -> None:
+    tokens = {"EMBANK_TOKEN": "the operator's long token", "EMBANK_WORKER_TOKEN": "the workers' long token"}
+    token = run_embank("token", "create", "--owns", "prod", env=tokens).stdout.strip()
+    token, url = token if whose == "a team's" else tokens["EMBANK_WORKER_TOKEN"], tmp_path / "prod/rows"
+    with (
+        Cluster(tmp_path / "cluster", 1, 1, server_flags=["--checkpoint-root", tmp_path], env=tokens) as it,
+        embank.connect(it.address, namespace="prod", token=tokens["EMBANK_TOKEN"]) as operator,
+        embank.connect(it.address, namespace="prod", token=token) as job,
+    ):
+        filled(operator, 1).checkpoint(url)
+        operator.drop_table("ads")
+        filled(operator, 2)
+        as_of_last_release(url)
+        assert save(job, tmp_path / "dense", tables_url=str(url)).checkpoint == 2
+
+
+def test_on_a_new_cluster_a_team_does_not_take_over_the_old_ones_backups(
+    connect: Connect, shared: Path
+) -> None:
+    for stray in 2, 5:
+        (shared / f"checkpoint-{stray:06}.json").unlink()
+    with pytest.raises(embank.Conflict, match="a URL of its own"):
+        filled(connect("exp"), 1).checkpoint(shared)
+
+
+def test_a_damaged_manifest_opens_no_url_to_another_namespace(connect: Connect, tmp_path: Path) -> None:
+    own, stranger = filled(connect("prod"), 1), filled(connect("exp"), 2)
+    _, latest = (embank.serving.publish(tmp_path, [own.table("ads")]) for _ in range(2))
+    (tmp_path / f"version-{latest}.json").write_text("{")
+    with pytest.raises(embank.Conflict, match="a URL of its own"):
+        embank.serving.publish(tmp_path, [stranger.table("ads")])
+    embank.serving.publish(tmp_path, [own.table("ads")])

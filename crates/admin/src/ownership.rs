@@ -153,10 +153,13 @@ impl Transfers {
                 None if checkpoint.cluster == self.id => live.owner_of(tables)?,
                 None => Owner::Unknown,
             };
+            // Only a namespace further up calls a table by the caller's own path, unless that repeats its name.
+            let has_our_path = checkpoint.tables.iter().any(|it| ours.relative(&it.name).is_some());
             Ok(match strays.get(&checkpoint.id) {
                 _ if owner != Owner::Unknown => owner,
                 Some(inner) if !may_be_ours(inner) => Owner::Below,
                 None if strays.values().any(|it| may_be_ours(it)) => Owner::Outside,
+                _ if has_our_path && !ours.is_root() => Owner::Outside,
                 _ => Owner::Unknown,
             })
         };
@@ -202,7 +205,7 @@ impl<'a> Live<'a> {
 
     /// Whether there is such a table, although the caller does not see it. A shard knows all of them.
     fn is_outside(&mut self, id: TableId) -> Result<bool> {
-        let (Transfers { control, id: cluster, .. }, shard) = (self.transfers, ShardId(0));
+        let (control, cluster, shard) = (&self.transfers.control, self.transfers.id, ShardId(0));
         if self.transfers.namespace().is_root()
             || id > self.catalog.last_table
             || self.names.contains_key(&id)
@@ -210,8 +213,6 @@ impl<'a> Live<'a> {
         {
             return Ok(false);
         }
-        let (cluster, revision) = (*cluster, self.catalog.revision);
-        control.call_primary(shard, ServerCall::AwaitCatalog { cluster, shard, revision })?;
         match control.call_primary(shard, ServerCall::TableStats { cluster, shard, tables: [id].into() }) {
             Ok(_) | Err(Error::Denied(_)) => Ok(true),
             Err(Error::Refused(Cause::TableDropped { .. })) => Ok(!self.dropped.insert(id)),
