@@ -122,6 +122,7 @@ class Client:
         }
         self._token = token
         self._on_close = on_close
+        self._on_agent: Callable[[int], None] | None = None
         self._connection: Connection | None = None
         self._connecting = threading.Lock()
         self._closed, self._connected_at = False, time.time()
@@ -383,6 +384,8 @@ class Client:
             self._jobs |= by_table
             _holders.note_declared(job)
             job._note_seat()
+            if self._on_agent and trainers > 1 and (agent := job.tables[0].stats().agent):
+                self._on_agent(agent.pid)
             job._native.is_confirmed = True  # No signal handler runs between this and the return.
         except BaseException as error:
             job._withdraw(error)

@@ -76,6 +76,7 @@ def local(
     ticket = _Ticket(cluster, shards)
     try:
         client = Client(ticket.address, timeout=timeout, cache=cache, tls_ca="", on_close=ticket.give_back)
+        client._on_agent = ticket.note_agent
         client._connect()
         if path is not None:
             _warn_of_stuck_shards(client)
@@ -157,9 +158,14 @@ class _Ticket:
             self.give_back()
             raise Error(f"the local cluster did not start: {self.address or 'its supervisor ended'}")
 
+    def note_agent(self, pid: int) -> None:
+        with suppress(OSError):  # The supervisor is gone, and its cluster with it.
+            self._socket.sendall(b"%d\n" % pid, socket.MSG_NOSIGNAL)
+
     def give_back(self) -> None:
         """If this was the last ticket, it returns once the cluster has stopped."""
         with self._socket, suppress(OSError):
+            self._socket.sendall(b"bye\n", getattr(socket, "MSG_NOSIGNAL", 0))
             # Closing would not be enough: a forked child may hold the socket open too.
             self._socket.shutdown(socket.SHUT_WR)
             while self._socket.recv(4096):

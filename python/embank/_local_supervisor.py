@@ -3,16 +3,19 @@
     _local_supervisor.py OWNER_PID SHARDS {keep,exit} [FOLDER]
 
 Its standard input is a listening Unix socket. Each client connects, is sent one line ("ready ADDRESS" or
-"error WHY"), and stays connected. The kernel ends the connection of a client that dies.
+"error WHY"), and stays connected. The kernel ends the connection of a client that dies. A client sends
+the process id of each agent that it uses, and "bye" when it leaves. Without that, its agents may have steps
+to deliver, and the cluster waits for them to end.
 
 The cluster stops when the last client has left, and only then is that client's connection closed, so that the
 folder is free by the time its `close()` returns. The supervisor then exits, unless it must "keep" a temporary
-folder for ranks that come later. It never outlives its owner.
+folder for ranks that come later. It outlives its owner only for such an agent.
 
 This file runs as a script, and imports only the standard library.
 """
 
 import os
+import select
 import selectors
 import shutil
 import signal
@@ -20,10 +23,12 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
 from contextlib import suppress
 from typing import IO, cast
 
 _SECONDS_BETWEEN_OWNER_CHECKS = 0.1
+_SECONDS_FOR_AGENTS = 60
 _SIGNS_OF_A_CLUSTER = ("coordinator/cluster-map", "server-0/map")
 
 
@@ -31,7 +36,10 @@ class Supervisor:
     """Starts the cluster for the first client, and stops it after the last."""
 
     def __init__(self, listener: socket.socket, folder: str, shards: str) -> None:
-        self.clients: list[socket.socket] = []
+        self.clients: dict[socket.socket, list[int]] = {}
+        """Each with a file for each of its agents, which can be read once that has ended."""
+        self._orphans: list[int] = []
+        """Those of the clients that have died."""
         self.departed: list[socket.socket] = []
         """Clients that have left and have not been let go yet."""
         self._listener = listener
@@ -41,12 +49,19 @@ class Supervisor:
         self._selector = selectors.DefaultSelector()
         self._selector.register(listener, selectors.EVENT_READ, self._accept)
 
-    def poll(self) -> None:
-        """Handles one event, or returns after a short wait."""
-        for key, _ in self._selector.select(_SECONDS_BETWEEN_OWNER_CHECKS)[:1]:
+    def poll(self) -> bool:
+        """Handles one event, or returns False after a short wait."""
+        for key, _ in (events := self._selector.select(_SECONDS_BETWEEN_OWNER_CHECKS)[:1]):
             key.data(key.fileobj)
+        return bool(events)
 
     def stop_cluster(self) -> None:
+        deadline = time.monotonic() + _SECONDS_FOR_AGENTS
+        while self._orphans:
+            agent = self._orphans.pop()
+            if self._cluster and self._cluster.poll() is None:
+                select.select([agent], [], [], max(deadline - time.monotonic(), 0))
+            os.close(agent)
         if self._cluster:
             with suppress(KeyError):
                 self._selector.unregister(cast(IO[bytes], self._cluster.stdout))
@@ -57,17 +72,31 @@ class Supervisor:
 
     def _accept(self, listener: socket.socket) -> None:
         client, _ = listener.accept()
-        self.clients.append(client)
-        self._selector.register(client, selectors.EVENT_READ, self._depart)
+        self.clients[client] = []
+        self._selector.register(client, selectors.EVENT_READ, self._hear)
         if self._greeting and self._cluster and self._cluster.poll() is not None:
             self.stop_cluster()  # It crashed, or failed to start.
         if self._cluster is None:
             self._start_cluster()
         self._greet([client])
 
+    def _hear(self, client: socket.socket) -> None:
+        said = b""
+        with suppress(ConnectionResetError):
+            said = client.recv(1 << 16)
+        for word in said.split():
+            if word == b"bye":
+                while self.clients[client]:
+                    os.close(self.clients[client].pop())
+            else:
+                with suppress(ProcessLookupError):
+                    self.clients[client].append(os.pidfd_open(int(word)))
+        if not said:
+            self._depart(client)
+
     def _depart(self, client: socket.socket) -> None:
         self._selector.unregister(client)
-        self.clients.remove(client)
+        self._orphans += self.clients.pop(client)
         self.departed.append(client)
         if not self.clients:
             self.stop_cluster()
@@ -93,7 +122,7 @@ class Supervisor:
             self._cluster.wait()
             self._log.seek(0)
             self._greeting = b"error " + b" ".join(self._log.read()[-2000:].split()) + b"\n"
-        self._greet(self.clients)
+        self._greet([*self.clients])
 
     def _greet(self, clients: list[socket.socket]) -> None:
         for client in clients:
@@ -107,8 +136,10 @@ def main(owner: str, shards: str, when_idle: str, folder: str | None = None) -> 
     temporary = None if folder else tempfile.mkdtemp(prefix="embank-")
     supervisor = Supervisor(listener, folder or str(temporary), shards)
     try:
-        while _is_alive(int(owner)):
-            supervisor.poll()
+        while True:
+            # In this order, so that it has heard of the clients that ended before their owner.
+            if not (_is_alive(int(owner)) | supervisor.poll()):
+                break
             if supervisor.departed and not supervisor.clients and when_idle != "keep":
                 break
             while supervisor.departed:

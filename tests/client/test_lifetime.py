@@ -20,7 +20,7 @@ import torch
 
 import embank
 from harness import NO_CACHE, Cluster, free_port, wait_until
-from harness.process import PATIENCE_S, is_running
+from harness.process import PATIENCE_S, is_running, pause
 
 EVERY_SHARD = np.arange(100)
 ONES = np.ones((100, 2), np.float32)
@@ -481,3 +481,35 @@ def test_a_program_that_runs_or_clears_its_exit_handlers_early_still_flushes(
     _, errors = done.communicate(timeout=PATIENCE_S)
     assert table.read([1])[1] == [5]
     assert (done.returncode, "UpdatesLost" in errors) == (120 * loses, loses), errors
+
+
+def test_a_local_cluster_waits_for_the_agent_of_trainers_that_have_died(tmp_path):
+    program = start_python(f"""
+        import numpy as np, signal
+        clients = [embank.local({str(tmp_path)!r}) for _ in range(2)]
+        bounds = embank.Staleness(adaptive=False)
+        settings = dict(optimizer=embank.Sgd(1), init=embank.Zeros(), staleness=bounds)
+        tables = [it.table("counts", 1, **settings) for it in clients]
+        jobs = [it.client.job("job", [it], trainer=at, trainers=2) for at, it in enumerate(tables)]
+        for step in range(5):
+            for table, job in zip(tables, jobs):
+                table.lookup(range(100))
+                job.step([(table, range(100), -np.ones((100, 1), np.float32))])
+        print(tables[0].stats().agent.pid, tables[0].stats().dirty_rows, flush=True)
+        sys.stdin.read()
+    """)
+    agent, dirty_rows = map(int, program.stdout.readline().split())
+    assert dirty_rows
+    pause(agent)
+    try:
+        program.kill(), program.wait()
+        time.sleep(2)  # The cluster would have stopped by now.
+    finally:
+        os.kill(agent, signal.SIGCONT)
+
+    def reopen():
+        with suppress(embank.Error):  # It is still in use.
+            return embank.local(tmp_path)
+
+    with wait_until(reopen, "the folder is free") as client:
+        assert (client.table("counts").read(EVERY_SHARD)[0] == 10).all()
