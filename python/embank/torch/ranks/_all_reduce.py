@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from embank import HostMissing, Job, Unavailable
+from embank.torch.ranks._gloo import new_gloo_group
 from embank.torch.ranks._ranks import Arrivals, default_store
 
 # A rank may send so many bytes more than in a ring, to save messages.
@@ -206,7 +207,7 @@ def _new_group(store: Any, rank: int, size: int, is_nccl: bool) -> Any:
         options = nccl.Options()
         options._timeout = _NO_TIMEOUT
         return nccl(store, rank, size, options)
-    group: Any = dist.ProcessGroupGloo(store, rank, size, dist.default_pg_timeout)
+    group = new_gloo_group(store, rank, size, dist.default_pg_timeout)
     group._set_default_timeout(_NO_TIMEOUT)
     return group
 

@@ -21,6 +21,7 @@ from torch import Tensor
 
 from embank import Batch, Table
 from embank.torch._errors import WeightError
+from embank.torch.ranks._gloo import new_gloo_group
 from embank.torch.ranks._ranks import Ranks, default_store
 
 Part = tuple[str, Batch, Tensor]
@@ -115,7 +116,7 @@ class Exchange:
         if name not in self._groups:
             store = default_store()
             apart = torch._C._distributed_c10d.PrefixStore(f"{self.name}-{name}", store)
-            self._groups[name] = dist.ProcessGroupGloo(apart, self._ranks.rank, self._ranks.size, timeout)
+            self._groups[name] = new_gloo_group(apart, self._ranks.rank, self._ranks.size, timeout)
         return self._groups[name]
 
     def _pack(self, parts: Sequence[Part], dim: int, device: torch.device) -> tuple[Tensor, Any]:
