@@ -234,3 +234,12 @@ def test_another_eps_and_weight_decay_apply_from_the_next_update_on(cluster, cli
     with client.job("job", [client.table("ads")]), pytest.raises(ValueError, match="Close that job"):
         client.table("ads", optimizer=old)
     assert client.table("ads").optimizer == new
+
+
+def test_many_large_ids_of_a_narrow_table_are_read():
+    ids = np.random.default_rng(0).integers(-(2**63), 2**63, 60_000)
+    with embank.local(shards=1, timeout=20) as client:
+        client.table("linear", 1, optimizer=embank.Sgd(1.0)).overwrite(
+            ids, values := np.float32(ids % 7)[:, None]
+        )
+        assert (client.read_rows("linear", ids)[0] == values).all()

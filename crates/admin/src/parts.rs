@@ -46,7 +46,8 @@ impl Transfers {
         let (salt, floats) = (table.shard_salt(), table.spec.row_floats());
         let mut by_shard = vec![Vec::new(); self.shards as usize];
         ids.iter().for_each(|&id| by_shard[id.shard(salt, self.shards).0 as usize].push(id));
-        let at_once = (LOAD_BYTES / RowBlock::row_bytes(floats)).max(1);
+        let at_once =
+            (LOAD_BYTES / RowBlock::row_bytes(floats)).clamp(1, embank_wire::transfer::MAX_FETCHED_IDS);
         let blocks = self.for_each_shard("reading", MAX_RELAYED_SHARDS, |shard, _| {
             let fetch = |ids: &[RowId]| match self
                 .request(shard, TransferRequest::Fetch { history, table: table.id, ids: ids.into() })?

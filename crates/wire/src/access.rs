@@ -119,8 +119,6 @@ impl Permit {
     pub fn check(&self, message: Message<'_>, reach: &Reach) -> Result<(), Denial> {
         let needed = match message {
             Message::Hello(role) => role.access(),
-            // That moves shards, which is a change to the cluster.
-            Message::Call(Call::CannotReach { .. }) if self.grant.is_some() => Access::Operator,
             Message::Call(call) => call.access(),
             Message::ServerCall(call) => call.access(),
             Message::Request(request) => request.body.access(),
@@ -179,7 +177,7 @@ impl Reach {
             | Call::ReplaceCatalog(_) => Ok(()),
             // It leaves out of their answers what the permit does not see.
             Call::Status | Call::Workers | Call::Catalog | Call::ListTables | Call::AllTables => Ok(()),
-            Call::Watch | Call::ProveOperator | Call::Grant => Ok(()),
+            Call::Watch | Call::ProveOperator | Call::Grant | Call::CannotReach { .. } => Ok(()),
             // Ids give nothing away, and only a list that the cluster has signed counts.
             Call::Revocations | Call::RevokeAgain(_) => Ok(()),
             _ => Err(unknown()),

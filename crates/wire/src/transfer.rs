@@ -69,6 +69,11 @@ pub enum TransferRequest {
     Fetch { history: History, table: TableId, ids: Vec<RowId> },
 }
 
+/// The largest frame that a server takes from a saver: a call that names all tables, their candidates and their positions.
+pub const MAX_SAVER_FRAME_BYTES: usize = 256 << 10;
+/// So many ids of a [`TransferRequest::Fetch`] fit in that, at up to 12 bytes each.
+pub const MAX_FETCHED_IDS: usize = MAX_SAVER_FRAME_BYTES / 16;
+
 /// How fast a snapshot is read while its shard is being trained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {

@@ -176,8 +176,7 @@ impl Tokens {
             let plain = (Permit::plain(access, Default::default()), Reach::default());
             assert_eq!(forbids(&plain), access < needs, "{access:?} sent {message:?}");
         }
-        let moves_shards = matches!(message, Message::Call(Call::CannotReach { .. }));
-        assert_eq!(forbids(&self.owner), needs == Operator || moves_shards, "its owner sent {message:?}");
+        assert_eq!(forbids(&self.owner), needs == Operator, "its owner sent {message:?}");
         assert_eq!(forbids(&self.reader), needs > Reader, "a team that reads it sent {message:?}");
         assert!(forbids(&self.stranger) || !names_table, "another team sent {message:?}");
     }

@@ -30,13 +30,11 @@ const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
 const _: () = assert!(THREAD_TIMEOUT.as_millis() < SERVER_TIMEOUT.as_millis());
 /// Ample for a call that names all tables.
 const MAX_COUNTER_FRAME_BYTES: usize = 64 << 10;
-/// The same with their candidates, and a position for each.
-const MAX_SAVER_FRAME_BYTES: usize = 256 << 10;
 
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     let limit = match link.role {
         Role::Operator => MAX_BODY_BYTES,
-        Role::Saver => MAX_SAVER_FRAME_BYTES,
+        Role::Saver => embank_wire::transfer::MAX_SAVER_FRAME_BYTES,
         _ => MAX_COUNTER_FRAME_BYTES,
     };
     let mut guard = Guard::new(link.permit.clone());
