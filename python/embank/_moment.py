@@ -17,8 +17,7 @@ class Moment:
 
     Attributes:
         updates: How many updates of rows the table had taken.
-        steps: How many steps had trained it. While a job cannot write beside its save, those without a
-            gradient count too.
+        steps: How many steps had trained it.
     """
 
     _name: int

@@ -79,7 +79,7 @@ class Trainer(NamedTuple):
     """The cluster whose rows the program trains. `None` stands for any."""
     families: Sequence[str] = ()
     stride: int = 0
-    """As in a save, these two tell a restart which of the program's steps the shards may not have counted."""
+    """Only the files of 0.5 have these two."""
 
     def may_have_replaced(self, save: Entry) -> bool:
         """Whether it began after the program of that save had resumed or connected, and is no colleague.

@@ -10,7 +10,6 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -19,7 +18,6 @@ import pytest
 from trainers import IDS, ONES, agent_of, agent_sockets, open_table, shared_memory, step
 
 import embank
-from embank import _native
 from embank._launcher import cache_identity
 from harness import wait_until
 from harness.process import is_running
@@ -118,34 +116,6 @@ def test_an_idle_agent_sleeps(join, hosts):
     since = switches() - before
     assert since.total() < 15 * (time.monotonic() - began), since
     assert (tables[0].stats().agent.cpu_us - cpu_us) / 1e6 < 0.02 * (time.monotonic() - began)
-
-
-def test_an_agent_watches_its_sign_only_while_that_is_up(join, name):
-    tables = [join(job=f"{name}/0", trainer=it, trainers=2) for it in range(2)]
-    threads = Path(f"/proc/{agent_of(tables[0])}/task")
-
-    def find_watcher() -> Path | None:
-        with suppress(FileNotFoundError, ProcessLookupError):  # Another thread has just ended.
-            return next(
-                (it for it in threads.iterdir() if (it / "comm").read_text() == "embank-sign\n"), None
-            )
-        return None
-
-    watcher = wait_until(find_watcher, "the sign has its thread")
-
-    def is_asleep() -> bool:
-        before = re.findall(r"ctxt_switches.*", (watcher / "status").read_text())
-        time.sleep(1)
-        return re.findall(r"ctxt_switches.*", (watcher / "status").read_text()) == before
-
-    for _ in range(2):
-        tables[0].lookup(IDS)
-        tables[0].job.step([(tables[0], IDS, ONES)])
-        assert _native.agent_may_hold_steps(name)
-        tables[1].job.step()
-        tables[0].flush()
-        wait_until(lambda: not _native.agent_may_hold_steps(name), "the sign is down")
-        wait_until(is_asleep, "its thread sleeps")
 
 
 def test_a_trainer_s_threads_make_calls_at_the_same_time(join):

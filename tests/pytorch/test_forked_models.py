@@ -427,12 +427,13 @@ def test_a_run_moves_to_another_namespace_and_leaves_the_old_folders_job_alone(c
 
 
 def test_a_roll_back_in_another_namespace_leaves_productions_count_of_steps(client, tmp_path, prod):
-    for _ in range(5):  # These have no gradient, so only a file beside the save counts them.
+    for _ in range(5):  # These have no gradient, so the tables' own counts leave them out.
         prod[1].zero_grad()
         prod[1].step()
+    train(*prod, [5])
     with embank.connect(client.address, namespace="exp") as team:
         embank.torch.resume(tmp_path, {"model": converted(team, prefix="prod.")}, tables="roll back")
-    assert embank.torch.resume(tmp_path, {"model": prod[0]}, tables="skip ahead").steps_ahead >= 4
+    assert embank.torch.resume(tmp_path, {"model": prod[0]}, tables="skip ahead").steps_ahead == 6
 
 
 def test_a_save_that_names_no_namespace_is_the_roots(client, tmp_path, prod):

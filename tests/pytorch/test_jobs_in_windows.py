@@ -143,7 +143,7 @@ def stop_amid_a_window(folder, steps, table, _rank):
 
 
 def get_a_stride_after_the_save(folder, steps, table, _rank):
-    """Neither the save nor a note of the job knows of it, as with all that earlier releases wrote."""
+    """The program that trains on has not resumed, so its pushes tell no position."""
     with connect(table.client.address) as client:
         run = Run(client, name="late", staleness=embank.Staleness(stride=0))
         run.train(run.batches(1))
@@ -167,8 +167,9 @@ def test_skipping_ahead_passes_the_steps_since_the_last_turn_of_any_shard(tmp_pa
         embank.connect(cluster.address) as client,
     ):
         work = partial(story, tmp_path / "save", steps)
+        margin = 0 if story is stop_amid_a_window else 2 * 16
         assert all(
-            steps <= it <= steps + 2 * STRIDE for it in on_ranks(2, work, client.table("unused", 1), tmp_path)
+            steps <= it <= steps + margin for it in on_ranks(2, work, client.table("unused", 1), tmp_path)
         )
 
 

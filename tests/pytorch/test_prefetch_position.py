@@ -14,6 +14,7 @@ from tqdm import tqdm
 import embank.torch
 from embank.torch import prefetch
 from embank.torch.prefetching._read_ahead import _BY_LOADER, ReadAhead
+from embank.torch.prefetching._tally import Program
 
 
 class Counting:
@@ -235,7 +236,25 @@ def no_earlier_loops():
     ReadAhead.has_lost_track = False
 
 
+class Parsed(torch.utils.data.IterableDataset):
+    def __init__(self, open_source):
+        self.open_source = open_source
+
+    def __iter__(self):
+        return iter(self.open_source())
+
+
+class Wrapping:
+    def __init__(self, source):
+        self.sources, self.state_dict = {"only": source}, dict
+
+    def __iter__(self):
+        return iter(self.sources["only"])
+
+
 HIDING = {
+    "data set": lambda it: DataLoader(Parsed(lambda: it), batch_size=None),
+    "stateful loader": Wrapping,
     "iter": iter,
     "islice": lambda it: islice(it, 9),
     "tqdm": lambda it: tqdm(it, disable=True),
@@ -386,6 +405,8 @@ def test_only_the_loader_that_is_trained_on_skips(model, tmp_path):
 def test_another_number_of_ranks_skips_only_if_asked(model, tmp_path, monkeypatch):
     optimizer, state = embank.torch.Optimizer(model), {"model": model, "batches": prefetch(Counting(), model)}
     embank.torch.save(tmp_path, state)
+    count = Program.count_step
+    monkeypatch.setattr(Program, "count_step", lambda self, names, _, seat: count(self, names, 2, seat))
     train_on(model, optimizer, torch.arange(2).view(2, 1))
     monkeypatch.setattr(torch, "load", lambda *args, load=torch.load, **it: load(*args, **it) | {"ranks": 2})
     with pytest.raises(ValueError, match="2 ranks"):

@@ -26,12 +26,12 @@ def resume_after_twenty_steps(table, rank, folder, tables):
     return saved.steps_ahead if saved else None  # As scripts ask, although this save has no plain values.
 
 
-@pytest.mark.parametrize(("tables", "expected"), [("keep going", 20), ("skip ahead", 22)])
+@pytest.mark.parametrize("tables", ["keep going", "skip ahead"])
 @pytest.mark.parametrize(("ranks", "shared"), [(1, None), (2, None), (2, False)])
-def test_steps_that_caches_still_hold_are_counted(client, tmp_path, tables, expected, ranks, shared):
+def test_steps_that_caches_still_hold_are_counted(client, tmp_path, tables, ranks, shared):
     run = partial(resume_after_twenty_steps, folder=tmp_path / "save", tables=tables)
     with embank.connect(client.address, cache=embank.CacheConfig(shared=shared, wire="f32")) as trainer:
         table = trainer.table("any", 1)
         counts = [run(table, 0)] if ranks == 1 else on_ranks(ranks, run, table, tmp_path)
     assert client.table("0").read([0])[0][0, 0] == -22
-    assert counts == [expected] * ranks
+    assert counts == [20] * ranks

@@ -46,7 +46,7 @@ def test_skipping_ahead_loads_the_dense_state_and_leaves_the_rows(table, tmp_pat
     assert not (tmp_path / "tables").exists()
 
     saved = embank.torch.resume(tmp_path, state := make(table), tables="skip ahead")
-    assert saved["step"] == 3 and 5 + 2 <= saved.steps_ahead <= 5 + 3
+    assert saved["step"] == 3 and saved.steps_ahead == 5
     assert (state["model"][1].bias.item(), rows_of(table)) == (bias, rows)
     train(state, 1)
     table.flush()
@@ -163,7 +163,8 @@ def test_no_batch_is_trained_twice_however_soon_each_attempt_ends(table, tmp_pat
     for _ in range(4):
         with embank.connect(table.client.address) as client:
             firsts.append(attempt(client))
-    assert all(20 <= later - first <= 26 for first, later in itertools.pairwise(firsts)), firsts
+    least = 19 if kind == "overflows" else 20  # No row has seen a last step that has overflowed.
+    assert all(least <= later - first <= 20 for first, later in itertools.pairwise(firsts)), firsts
     assert sum(it.read(range(200))[0] for it in tables).max() == 1
 
 

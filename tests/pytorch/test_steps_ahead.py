@@ -1,10 +1,11 @@
-"""`steps_ahead` covers every batch up to the last that has reached the rows, and few more."""
+"""`steps_ahead` covers every batch up to the last that has reached the rows, and no more."""
 
 import os
 import shutil
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import pytest
 import torch
@@ -14,7 +15,6 @@ from test_torchft import lighthouse, start_replica
 
 import embank
 from embank.torch import Optimizer, resume, save
-from embank.torch.saves import _gaps, _resume, _save_folder
 from harness import Cluster, wait_until
 from harness.process import pause
 
@@ -43,7 +43,7 @@ def test_stages_that_each_have_their_own_table_and_optimizer_add_up(client, tmp_
     for name in "ab":
         job.optimizer = Optimizer(job.model[name])
         job.train(name, steps=9)
-    assert 18 <= ahead(client, tmp_path, "a", "b", tables="skip ahead") <= 22
+    assert ahead(client, tmp_path, "a", "b", tables="skip ahead") == 18
 
 
 def test_the_steps_that_a_scaler_has_skipped_count(client, tmp_path):
@@ -64,7 +64,7 @@ def test_dropped_batches_count_until_a_roll_back_and_anew_after_it(client, tmp_p
     save(tmp_path, job.state)
     drop_batches(job, 1000)
     job.train("a")
-    assert 1001 <= ahead(client, tmp_path, "a") <= 1001 + 32
+    assert ahead(client, tmp_path, "a") == 1001
     with program(client, "a") as job:
         resume(tmp_path, job.state, tables="roll back")
         drop_batches(job, 3)
@@ -72,19 +72,13 @@ def test_dropped_batches_count_until_a_roll_back_and_anew_after_it(client, tmp_p
     assert ahead(client, tmp_path, "a") == 4
 
 
-@pytest.mark.parametrize("in_an_old_agent", [0, 66])
-def test_the_batches_that_a_restart_has_skipped_count_at_the_next_from_the_same_save(
-    client, tmp_path, monkeypatch, in_an_old_agent
-):
+def test_the_batches_that_a_restart_has_skipped_count_at_the_next_from_the_same_save(client, tmp_path):
     save(tmp_path, (job := Counting(client, "a")).state)
     job.train("a", steps=5)
-    with program(client, "a") as job, monkeypatch.context() as patch:
-        patch.setattr(_resume._Resuming, "_steps_in_an_old_agent", lambda *_: in_an_old_agent)
-        first = resume(tmp_path, job.state, tables="skip ahead").steps_ahead
+    with program(client, "a") as job:
+        assert resume(tmp_path, job.state, tables="skip ahead").steps_ahead == 5
         job.train("a", steps=5)
-    least = first + 5 + _gaps.UNCOUNTED_STEPS
-    [without_training] = {ahead(client, tmp_path, "a", tables="skip ahead") for _ in range(2)}
-    assert least <= without_training <= least + first // 4
+    assert [ahead(client, tmp_path, "a", tables="skip ahead") for _ in range(2)] == [10, 10]
 
 
 def test_steps_that_were_refused_count_once_a_later_one_has_reached_the_rows(tmp_path):
@@ -121,19 +115,6 @@ def test_a_deletion_is_no_step(client, tmp_path):
     assert ahead(client, tmp_path, "a", tables="skip ahead") == 0
 
 
-def test_a_store_that_fails_costs_no_step_and_is_told_later(client, tmp_path, monkeypatch):
-    def fail(*_):
-        raise embank.FileError("out of reach", path="")
-
-    save(tmp_path, (job := Counting(client, "a")).state)
-    monkeypatch.setattr(_gaps, "_RETRY_AFTER", 0)
-    with monkeypatch.context() as patch:
-        patch.setattr(_save_folder.SaveFolder, "write_gaps", fail)
-        drop_batches(job, 3)
-    job.train("a")
-    assert ahead(client, tmp_path, "a") == 4
-
-
 @pytest.mark.parametrize("table", ["a", "unfrozen"])
 def test_no_step_is_missed_if_the_job_dies_while_its_store_fails(client, tmp_path, table):
     with program(client, "a", "unfrozen", frozen=["unfrozen"]) as job:
@@ -149,7 +130,7 @@ def test_no_step_is_missed_if_the_job_dies_while_its_store_fails(client, tmp_pat
     (tmp_path / "store").unlink()
     (tmp_path / "away").rename(tmp_path / "store")
     for name in "best", "store/last":
-        assert 30 <= ahead(client, tmp_path / name, "a", "unfrozen") <= 32
+        assert ahead(client, tmp_path / name, "a", "unfrozen") == 30
 
 
 def fail_two_commits(_process, address, lighthouse, folder):
@@ -189,7 +170,7 @@ def die_in_an_outage(folder, server, has_resumed, table, _rank):
 
 
 @pytest.mark.parametrize("has_resumed", [False, True])
-def test_the_steps_that_an_old_agent_has_yet_to_deliver_count(tmp_path, has_resumed):
+def test_an_old_agent_delivers_no_step_that_was_not_counted(tmp_path, has_resumed):
     with (
         Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
         embank.connect(cluster.address) as client,
@@ -201,11 +182,25 @@ def test_the_steps_that_an_old_agent_has_yet_to_deliver_count(tmp_path, has_resu
             on_ranks(2, partial(die_in_an_outage, tmp_path, server, has_resumed), table, tmp_path)
         os.kill(agent := int((tmp_path / "agent").read_text()), signal.SIGSTOP)
         os.kill(server, signal.SIGCONT)
-        try:
-            saved = resume(tmp_path / "last", {"model": embank.torch.Embedding(table)}, tables="skip ahead")
-        finally:
-            os.kill(agent, signal.SIGKILL)
-    assert saved.steps_ahead >= table.info.staleness.write_bound
+        assert_nothing_lands_after_a_resume(client, tmp_path / "last", [agent])
+
+
+def assert_nothing_lands_after_a_resume(client, folder, paused_agents):
+    try:
+        _optimizer = Optimizer(model := embank.torch.Embedding(client.table("a")))
+        saved, moments = resume(folder, {"model": model}, tables="skip ahead"), client.moments(["a"])
+    finally:
+        for agent in paused_agents:
+            os.kill(agent, signal.SIGCONT)
+    wait_until(lambda: not any(map(is_running, paused_agents)), "the agents have ended", 120)
+    assert client.moments(["a"]) == moments
+    assert (client.table("a").read(IDS)[1] % 2**36).max() <= saved.steps_ahead
+
+
+def is_running(pid):
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    return False
 
 
 def die_on_two_hosts_before_any_round(folder, server, table, rank):
@@ -223,20 +218,18 @@ def die_on_two_hosts_before_any_round(folder, server, table, rank):
     os._exit(0)
 
 
-def test_so_does_a_step_of_several_hosts_that_no_shard_has_heard_of(tmp_path):
+def test_nor_a_step_of_several_hosts_that_no_shard_has_heard_of(tmp_path):
     with (
         Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
         embank.connect(cluster.address) as client,
-        ExitStack() as agents,
     ):
         [server], table = cluster.servers, client.table("a", 4)
         with suppress(FileNotFoundError):  # The ranks leave no results.
             on_ranks(4, partial(die_on_two_hosts_before_any_round, tmp_path, server.pid), table, tmp_path)
-        for it in tmp_path.glob("agent-*"):
-            agents.callback(os.kill, int(it.name.removeprefix("agent-")), signal.SIGKILL)
+        agents = [int(it.name.removeprefix("agent-")) for it in tmp_path.glob("agent-*")]
         server.kill(), server.start()  # It has read none of the step.
-        saved = resume(tmp_path / "run", {"model": embank.torch.Embedding(table)}, tables="skip ahead")
-        assert client.table_stats("a") == (0, 0) and saved.steps_ahead >= 1
+        assert_nothing_lands_after_a_resume(client, tmp_path / "run", agents)
+        assert client.table_stats("a") == (0, 0)
 
 
 def test_rows_that_have_gone_on_from_an_old_copy_of_the_cluster_do_not_continue_a_later_save(tmp_path):
@@ -271,9 +264,7 @@ def resume_beside_the_first_stage(folder, table, _rank):
         for tables in "keep going", "skip ahead":
             with embank.connect(table.client.address) as client:
                 saved = resume(folder, {"model": embank.torch.Embedding(client.table("a"))}, tables=tables)
-            assert saved.steps_ahead == steps + (
-                _gaps.UNCOUNTED_STEPS if steps and tables == "skip ahead" else 0
-            )
+            assert saved.steps_ahead == steps
 
 
 def test_the_steps_in_the_programs_own_agent_are_counted_and_not_guessed(client, tmp_path):
@@ -286,11 +277,9 @@ def resume_beside_another_programs_idle_job(folder, table, _rank):
     model(IDS).sum().backward()
     optimizer.step()
     optimizer.drain()
-    with embank.connect(table.client.address) as client, pytest.MonkeyPatch.context() as patch:
-        patch.setattr("embank.torch.saves._resume.open_jobs_of", lambda _: [])
-        patch.setattr("embank.torch.saves._resume._AGENT_PATIENCE_S", 15)
+    with embank.connect(table.client.address) as client:
         saved = resume(folder, {"model": embank.torch.Embedding(client.table("a"))}, tables="skip ahead")
-    assert saved.steps_ahead == 1 + _gaps.UNCOUNTED_STEPS
+    assert saved.steps_ahead == 1
 
 
 def test_an_agent_that_has_delivered_all_its_steps_adds_none(client, tmp_path):
@@ -309,7 +298,7 @@ def test_a_program_that_only_reads_the_saves_tables_adds_no_steps(client, tmp_pa
         assert ahead(client, tmp_path, "a") == 0
         trial.model.requires_grad_(True)
         trial.train("a")
-    assert 101 <= ahead(client, tmp_path, "a") <= 101 + 32
+    assert ahead(client, tmp_path, "a") == 101
 
 
 def test_steps_on_another_cluster_count_only_there(client, tmp_path):
@@ -318,8 +307,9 @@ def test_steps_on_another_cluster_count_only_there(client, tmp_path):
     with embank.local() as lab:
         resume(tmp_path, (trial := Counting(lab, "a")).state, tables="roll back")
         drop_batches(trial, 100)
+        trial.train("a")
         assert ahead(client, tmp_path, "a") == 0
-        assert ahead(lab, tmp_path, "a") >= 99
+        assert ahead(lab, tmp_path, "a") == 101
         resume(tmp_path, trial.state, tables="roll back")
         assert ahead(lab, tmp_path, "a") == 0
 
@@ -338,4 +328,4 @@ def test_steps_count_though_only_another_rank_has_had_ids_since_the_resume(clien
         job.train("a")
         save(tmp_path / "run", job.state)
     on_ranks(2, partial(train_late_on_the_second_rank, tmp_path / "run"), client.table("a"), tmp_path)
-    assert ahead(client, tmp_path / "run", "a", tables="skip ahead") >= 101
+    assert ahead(client, tmp_path / "run", "a", tables="skip ahead") == 101

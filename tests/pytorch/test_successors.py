@@ -422,7 +422,7 @@ def test_without_a_step_the_optimizers_steps_count_and_a_resume_continues_them(c
         resume(tmp_path, old.state, tables="skip ahead")
         old.train("a", steps=3)
         assert save(tmp_path, old.state).step == 3
-        resume(tmp_path, new.state, tables="skip ahead")
+        resume(tmp_path, new.state, tables="keep going")
         new.train("a", steps=2)
         assert [save(it, new.state).step for it in (tmp_path, tmp_path / "best")] == [5, 5]
         old.train("a")

@@ -66,7 +66,7 @@ def test_a_restart_asks_though_the_successor_saved_no_step(start, tmp_path, has_
     with pytest.raises(embank.Conflict, match="Choose"):
         start().resume("roll back" if has_rows else "keep going")
     restart = start().resume("roll back" if has_rows else "keep going", embank.saves(tmp_path)[0])
-    assert restart.steps_and_rows() == ((1, 1) if has_rows else (7, 7))
+    assert restart.steps_and_rows() == ((1, 1) if has_rows else (6, 7))  # Both have had step 2.
     restart.train().save(overwrite=True)
     assert start().resume("roll back").steps_and_rows() == restart.steps_and_rows()
 

@@ -5,7 +5,9 @@
 use embank_checkpoint::TableMoment;
 use embank_rows::{ShardId, TableId, mix};
 use embank_wire::control::{ServerAnswer, ServerCall, TableStats};
-use embank_wire::{Cause, Fence, FenceStage, Generation, History, Moment, TableInfo};
+use embank_wire::{
+    Attempt, Cause, Fence, FenceStage, Generation, History, Moment, RunId, TableInfo, TrainingRun,
+};
 
 use crate::transfers::unexpected;
 use crate::{Error, Operator, Result};
@@ -50,17 +52,32 @@ impl Operator {
             .map(drop)
     }
 
-    /// Adds `steps` that had no gradients to the counts of the tables with these `names`.
-    pub fn count_steps(&self, names: &[impl AsRef<str>], steps: u32) -> Result<()> {
-        let is_named = |it: &&TableInfo| !it.is_hidden() && names.iter().any(|name| name.as_ref() == it.name);
-        let tables = Vec::from_iter(self.status()?.tables.iter().filter(is_named).map(|it| it.id));
-        self.ask_all_shards(|cluster, shard| ServerCall::CountSteps {
+    /// Has every shard refuse the earlier attempts of a `run` in these `tables`.
+    pub fn supersede(&self, tables: &[TableId], run: RunId, attempt: Attempt) -> Result<()> {
+        self.ask_all_shards(|cluster, shard| ServerCall::Supersede {
             cluster,
             shard,
-            tables: tables.clone(),
-            steps,
+            tables: tables.into(),
+            run,
+            attempt,
         })
         .map(drop)
+    }
+
+    /// What these `tables` together know of a run, and whether any may have forgotten it.
+    pub fn run(&self, tables: &[TableId], id: RunId) -> Result<(TrainingRun, bool)> {
+        let (mut all, mut may_be_forgotten) = (TrainingRun { id, ..TrainingRun::default() }, false);
+        for answer in self.ask_all_shards(|cluster, shard| ServerCall::Run {
+            cluster,
+            shard,
+            tables: tables.into(),
+            run: id,
+        })? {
+            let ServerAnswer::Run(run, is_doubtful) = answer else { return Err(unexpected(answer)) };
+            all.merge(&run);
+            may_be_forgotten |= is_doubtful;
+        }
+        Ok((all, may_be_forgotten))
     }
 
     /// The tables that now have these `names`. While one is being written, it gets a moment that it may never have had.

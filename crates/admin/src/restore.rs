@@ -441,6 +441,7 @@ impl Restore<'_> {
                 time_ms: saved.time_ms.saturating_sub(lags.map_or(0, |lags| lags.of(saved.id))),
                 moment: then.moment.share(shard, self.transfers.shards),
                 steps: then.steps,
+                runs: saved.runs.clone(),
                 origin: Origin {
                     checkpoint: identity,
                     branch: then.branch,

@@ -479,7 +479,10 @@ impl Save<'_> {
             // One shard's verdict must not hold for all of a cluster that has other shards.
             round_history.watch = Default::default();
             let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
+            let mut runs = embank_wire::TrainingRuns::default();
+            snapshots.iter().filter_map(|it| it.runs.get(i)).for_each(|it| runs.merge(it));
             SavedTable {
+                runs,
                 id,
                 name,
                 spec,

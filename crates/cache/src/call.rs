@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embank_rows::{Batch, Invalid, TableId, Version, check_gradients, check_lr, require};
-use embank_wire::{Claim, Error, History, TableAge, TableInfo, Time};
+use embank_wire::{Claim, Error, History, Positions, TableAge, TableInfo, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::arena::{Buffer, PackRows, Values};
@@ -235,6 +235,7 @@ pub struct PendingCall {
     pub(crate) objection: Objection,
     pub(crate) wants_versions: bool,
     pub(crate) window: Option<Box<WindowStep>>,
+    pub(crate) positions: Positions,
     /// How many reports of losses the group had made when it first saw this call.
     pub(crate) earlier_reports: Option<u64>,
 }
@@ -284,6 +285,7 @@ impl PendingCall {
             objection: Objection::None,
             wants_versions: false,
             window: None,
+            positions: Positions::default(),
             earlier_reports: None,
         }
     }
@@ -291,6 +293,11 @@ impl PendingCall {
     /// Has a step make this `objection`, or allow for another's.
     pub fn with_objection(self, objection: Objection) -> Self {
         Self { objection, ..self }
+    }
+
+    /// Has a step's gradients, and all that the host pushes after them, carry these `positions`.
+    pub fn at(self, positions: Positions) -> Self {
+        Self { positions, ..self }
     }
 
     /// Has a step taken in windows.

@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use embank_rows::{Batch, ShardId, TableId, TypicalGradient, number};
-use embank_wire::{Claim, Error, Full, Generation, History, Lost, TableAge, TableMap, Time, WindowAnswer};
+use embank_wire::{
+    Claim, Error, Full, Generation, History, Lost, Positions, TableAge, TableMap, Time, WindowAnswer,
+};
 
 use crate::arena::{PackRows, Values};
 use crate::batch::{BatchId, Pack};
@@ -125,6 +127,8 @@ pub(crate) struct JointStep {
     pub is_drain: bool,
     /// If it is taken in windows.
     pub window: Option<WindowStep>,
+    /// The highest of its trainers'. A drain has none, and leaves the host where it is.
+    pub positions: Positions,
     pub calls: Calls,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,

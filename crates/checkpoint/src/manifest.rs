@@ -118,6 +118,9 @@ pub struct SavedTable {
     /// If its model gives row 0 for the ids from this one on, as TorchRec does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub num_embeddings: Option<u64>,
+    /// The runs that had last trained it, and how far each had come.
+    #[serde(default, skip_serializing_if = "embank_wire::TrainingRuns::is_empty")]
+    pub runs: embank_wire::TrainingRuns,
 }
 
 impl SavedTable {
@@ -576,6 +579,7 @@ mod tests {
 
     fn with_tables(count: u32, rates: Vec<(Step, f32)>) -> Checkpoint {
         let table = |id| SavedTable {
+            runs: Default::default(),
             padding: None,
             num_embeddings: None,
             salt: None,

@@ -42,6 +42,8 @@ pub(crate) struct Caches {
     pub control: Arc<ControlClient>,
     pub config: CacheConfig,
     pub errands: Errands,
+    /// See [`crate::Client::set_positions`].
+    pub positions: Mutex<embank_wire::Positions>,
     /// Any other cluster whose nodes all refuse connections may be restarting.
     is_local: bool,
     state: Mutex<State>,
@@ -79,6 +81,7 @@ impl Caches {
             control,
             config,
             errands: Errands::default(),
+            positions: Mutex::default(),
             is_local: routes.is_local,
             state: Mutex::new(State { routes, own, jobs, drained, tables, past, is_closed }),
         })

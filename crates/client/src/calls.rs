@@ -125,10 +125,8 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
             )));
         }
     }
-    routed.sessions[0]
-        .0
-        .call(&Operation::Step(Objection::None, None, None), &mut operands, caches.timeout())
-        .map(drop)
+    let step = Operation::Step(Objection::None, None, None, caches.positions.lock().clone());
+    routed.sessions[0].0.call(&step, &mut operands, caches.timeout()).map(drop)
 }
 
 /// Whether each table has been trained in a way that may hurt the model, as far as can be told without waiting.

@@ -185,6 +185,15 @@ impl Client {
         &self.caches.control
     }
 
+    /// Says where this trainer is in its runs. All updates that it hands over from now on carry that to the shards.
+    pub fn set_positions(&self, positions: embank_wire::Positions) -> Result<()> {
+        if positions.len() > embank_wire::Position::MAX_IN_A_PUSH {
+            return Err(Error::Invalid(format!("a client cannot be in {} runs", positions.len())));
+        }
+        *self.caches.positions.lock() = positions;
+        Ok(())
+    }
+
     /// Flushes every open table. Of one that was dropped or whose history is over, it reports the loss once.
     pub fn flush(&self) -> Result<()> {
         self.caches.flush()

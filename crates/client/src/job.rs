@@ -184,7 +184,8 @@ impl Job {
             return not_in_job(&updates[place]);
         }
         self.caches.note_drained(&self.name, false);
-        let step = Operation::Step(objection, None, self.windowed.as_ref().err().copied());
+        let positions = self.caches.positions.lock().clone();
+        let step = Operation::Step(objection, None, self.windowed.as_ref().err().copied(), positions);
         let stepped = self.session.call(&step, &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {

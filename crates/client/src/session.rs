@@ -9,7 +9,7 @@ use embank_cache::{
 };
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
-use embank_wire::{Cause, Claim, Generation};
+use embank_wire::{Cause, Claim, Generation, Positions};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -79,7 +79,7 @@ pub enum Operation {
     Lookup,
     Read,
     /// With what a step in windows has, and why the job last stayed out of them, which is only for `embank top`.
-    Step(Objection, Option<Box<WindowStep>>, Option<WhyOut>),
+    Step(Objection, Option<Box<WindowStep>>, Option<WhyOut>, Positions),
     Drain,
     Overwrite,
     Control(Control),
@@ -134,7 +134,12 @@ impl Operation {
 
     /// That of a step in windows.
     pub fn window(&self) -> Option<WindowStep> {
-        if let Self::Step(_, window, _) = self { window.as_deref().cloned() } else { None }
+        if let Self::Step(_, window, ..) = self { window.as_deref().cloned() } else { None }
+    }
+
+    /// Those of a step.
+    pub fn positions(&self) -> Positions {
+        if let Self::Step(.., positions) = self { positions.clone() } else { Positions::default() }
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.

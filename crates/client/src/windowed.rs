@@ -38,6 +38,8 @@ pub(crate) struct Windowed {
     driver: ReentrantMutex<Cell<Option<OwningAllReduce>>>,
     /// An error that came after a step was accepted, and that no later call would meet by itself.
     untold: Mutex<Option<Error>>,
+    /// Those of the trainer's latest step.
+    positions: Mutex<embank_wire::Positions>,
     /// Where the trainer stood when it first tried its latest step, unless it has drained since.
     before_step: Mutex<Option<Position>>,
     interrupted: fn() -> bool,
@@ -63,8 +65,8 @@ impl Windowed {
         interrupted: fn() -> bool,
     ) -> Self {
         let driver = ReentrantMutex::new(Cell::new(Some(all_reduce)));
-        let (untold, before_step) = Default::default();
-        Self { cache, windows: Mutex::new(windows), driver, untold, before_step, interrupted }
+        let (untold, positions, before_step) = Default::default();
+        Self { cache, windows: Mutex::new(windows), driver, untold, positions, before_step, interrupted }
     }
 
     pub fn stats(&self) -> WindowStats {
@@ -168,7 +170,8 @@ impl Windowed {
             _ if is_accepted => Ok(Answer::Done),
             // A question that finds the agent gone or the job over leaves it to the hand-over to count the lost updates.
             Err(Error::Refused(Cause::AgentLost { .. } | Cause::JobEnded { .. })) => {
-                self.cache.call(&Operation::Step(objection, None, None), operands, timeout)
+                let positions = self.positions.lock().clone();
+                self.cache.call(&Operation::Step(objection, None, None, positions), operands, timeout)
             }
             Err(error) => Err(error),
             Ok(()) => Err(Error::Invalid("the job has left its rounds in the middle of a step".into())),
@@ -227,7 +230,12 @@ impl Windowed {
             TrainerCall::Step { gradients, objection, window } => {
                 let operands = if gradients.is_some() { own } else { &mut [] };
                 let window = window.map(Box::<WindowStep>::new);
-                self.cache.call(&Operation::Step(objection, window, self.stats().why_out), operands, timeout)
+                let positions = self.positions.lock().clone();
+                self.cache.call(
+                    &Operation::Step(objection, window, self.stats().why_out, positions),
+                    operands,
+                    timeout,
+                )
             }
             TrainerCall::Drain => self.cache.call(&Operation::Drain, &mut [], timeout),
             TrainerCall::Control(Control::Settle) => self.cache.await_drain(timeout).map(|()| Answer::Done),
@@ -264,6 +272,7 @@ impl Windowed {
 impl Session for Windowed {
     fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         if let Operation::Step(objection, ..) = *operation {
+            *self.positions.lock() = operation.positions();
             return self.step(objection, operands, timeout);
         }
         let untold = self.untold.lock().take_if(|_| operation.reports_losses());

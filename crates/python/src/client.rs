@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use embank_admin::{Operator, TableState};
 use embank_client::agent::{AgentCommand, Credentials};
 use embank_client::{JobSpec, Options, Rank};
-use embank_wire::{Fence, FenceStage, Generation, Step};
+use embank_wire::{Attempt, Counts, Fence, FenceStage, Generation, Position, RunId, Step};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -220,8 +220,33 @@ impl Client {
         Ok(states.iter().map(|state| state.stats.origin.checkpoint).collect())
     }
 
-    fn count_steps(&self, py: Python<'_>, names: Vec<String>, steps: u32) -> PyResult<()> {
-        self.operate(py, |operator| operator.count_steps(&names, steps))
+    /// Each is a run, an attempt, a slot and the counts.
+    fn set_positions(&self, positions: Vec<(u64, u64, u8, Counts)>) -> PyResult<()> {
+        let position = |(run, attempt, slot, counts)| Position {
+            run: RunId(run),
+            attempt: Attempt(attempt),
+            slot,
+            counts,
+        };
+        let set = self.0.get()?.set_positions(positions.into_iter().map(position).collect());
+        set.map_err(|why| pyo3::exceptions::PyValueError::new_err(why.to_string()))
+    }
+
+    /// The run's attempt, whether it is unfenced, whether it may have been forgotten, and the counts of its slots.
+    fn run(&self, py: Python<'_>, tables: Vec<u32>, run: u64) -> PyResult<(u64, bool, bool, Vec<Counts>)> {
+        let tables = Vec::from_iter(tables.into_iter().map(embank_rows::TableId));
+        let (run, may_be_forgotten) = self.operate(py, |operator| operator.run(&tables, RunId(run)))?;
+        Ok((run.attempt.0, run.is_unfenced, may_be_forgotten, run.slots))
+    }
+
+    fn table_ids(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<u32>> {
+        let states = self.operate(py, |operator| operator.table_states(&names))?;
+        Ok(states.iter().map(|state| state.info.id.0).collect())
+    }
+
+    fn supersede(&self, py: Python<'_>, tables: Vec<u32>, run: u64, attempt: u64) -> PyResult<()> {
+        let tables = Vec::from_iter(tables.into_iter().map(embank_rows::TableId));
+        self.operate(py, |operator| operator.supersede(&tables, RunId(run), Attempt(attempt)))
     }
 
     fn announce_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {

@@ -74,9 +74,7 @@ mod _native {
             stack_indices,
         },
         run_command,
-        saves::{
-            Files, absolute_url, agent_may_hold_steps, label_process, remove_checkpoints, tagged_checkpoints,
-        },
+        saves::{Files, absolute_url, label_process, remove_checkpoints, tagged_checkpoints},
         serving::Reader,
         table::{Table, counters, flush, harmed, hold_expiry},
         updates::{Updates, check_step, count_updates, update},

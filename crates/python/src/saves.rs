@@ -51,11 +51,6 @@ impl Files {
 }
 
 #[pyfunction]
-pub(crate) fn agent_may_hold_steps(family: &str) -> bool {
-    embank_client::agent::may_hold_steps(family)
-}
-
-#[pyfunction]
 pub(crate) fn label_process(label: String) {
     embank_client::label_process(label);
 }

@@ -288,6 +288,7 @@ impl Shard {
                 }
             }
             LogEntry::Fence(fence) => self.fence(fence),
+            LogEntry::Supersede { tables, run, attempt } => self.supersede(tables, *run, *attempt),
             LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {}
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
@@ -408,7 +409,8 @@ impl Shard {
     }
 
     fn resume(&mut self, resumed: &ResumedTable) {
-        let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin } = resumed;
+        let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin, runs } =
+            resumed;
         if let Ok(listed) = self.listed(*table, true) {
             // Only a restore sends one before the rows, which has no origin. A copy of that may come at any time.
             let is_last = listed.heartbeats == 0 || *origin != Default::default();
@@ -424,6 +426,9 @@ impl Shard {
             stats.plain_steps = steps.saturating_sub(history.rounds);
             stats.restore_moment(*moment);
             stats.origin = *origin;
+            if runs.is_bounded() {
+                stats.runs.clone_from(runs);
+            }
         }
     }
 

@@ -58,8 +58,16 @@ fn requests(connection: u64, shard: u32, step: u64, count: u64) -> [Request; 2] 
     let (serial, calls) = (100_000 + step, 800_000 + 8 * step);
     let progress =
         Progress { serial, trained: tables.clone(), watermark: at.position, calls, ..Progress::default() };
-    let push =
-        Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), author, is_solo: false, held: 900 };
+    let push = Push {
+        writer,
+        sequence,
+        tag: Some(tag),
+        rows: pushed.finish(),
+        author,
+        is_solo: false,
+        held: 900,
+        ..Push::default()
+    };
     let claims = PerTable::all(Claim::Settled(Generation(1)));
     let attempt = PushAttempt { claims, progress: progress.clone(), ..PushAttempt::default() };
     let kind =

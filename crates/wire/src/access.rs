@@ -192,7 +192,8 @@ impl Reach {
             ServerCall::TableStats { tables, .. }
             | ServerCall::Draw { tables, .. }
             | ServerCall::Cut { tables, .. }
-            | ServerCall::CountSteps { tables, .. }
+            | ServerCall::Supersede { tables, .. }
+            | ServerCall::Run { tables, .. }
             | ServerCall::Holders { tables, .. }
             | ServerCall::Footprints { tables, .. } => self.check(tables.iter().copied()),
             ServerCall::Fence { fence, .. } => self.check(fence.tables.iter().copied()),
@@ -254,7 +255,7 @@ impl Reach {
     }
 
     fn check_push(&self, push: &Push) -> Result<(), Denial> {
-        let Push { writer: _, sequence: _, tag, rows, author: _, is_solo: _, held: _ } = push;
+        let Push { writer: _, sequence: _, tag, rows, author: _, is_solo: _, held: _, positions: _ } = push;
         self.check_runs(rows.runs())?;
         let Some(RoundTag {
             job: _,
@@ -396,9 +397,11 @@ impl ServerCall {
     /// What this call needs.
     pub fn access(&self) -> Access {
         match self {
-            Self::TableStats { .. } | Self::IsHeld { .. } | Self::Holders { .. } => Access::Reader,
+            Self::TableStats { .. } | Self::Run { .. } | Self::IsHeld { .. } | Self::Holders { .. } => {
+                Access::Reader
+            }
             Self::Marks { .. } | Self::Tables { .. } | Self::Footprints { .. } => Access::Reader,
-            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } | Self::CountSteps { .. } => {
+            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } | Self::Supersede { .. } => {
                 Access::Worker
             }
             Self::Cut { .. } | Self::KeepCut { .. } => Access::Worker,

@@ -16,6 +16,7 @@ use crate::cluster::{
 };
 use crate::error::{Cause, Error};
 use crate::generation::{Fence, Generation};
+use crate::position::{Attempt, RunId, TrainingRun};
 use crate::status::Status;
 pub use crate::transfer::TableStats;
 use crate::transfer::{TransferReply, TransferRequest};
@@ -239,15 +240,16 @@ pub enum ServerCall {
     Fence { cluster: ClusterId, shard: ShardId, fence: Fence },
     /// For the mark of each shard's log at a position, or else at its end: [`ServerAnswer::Marks`].
     Marks { cluster: ClusterId, shards: Vec<(ShardId, Option<LogIndex>)> },
-    /// Adds `steps` that had no gradients to one shard's [`TableStats::steps`] of these tables: [`ServerAnswer::Fenced`].
-    /// A repeat adds them again, since that count only has to be high enough.
-    CountSteps { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, steps: u32 },
+    /// Has one shard refuse the earlier attempts of a `run` in these tables: [`ServerAnswer::Fenced`].
+    Supersede { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, run: RunId, attempt: Attempt },
     /// For [`ServerAnswer::Tables`], from any shard whose primary the server is.
     Tables { cluster: ClusterId },
     /// For the hosts that hold gradients of any of these `tables` for one shard: [`ServerAnswer::Holders`].
     Holders { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
     /// For [`ServerAnswer::Footprints`].
     Footprints { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
+    /// For [`ServerAnswer::Run`].
+    Run { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, run: RunId },
 }
 
 impl ServerCall {
@@ -310,6 +312,8 @@ pub enum ServerAnswer {
     Footprints(Vec<Footprint>),
     /// The caller's token does not allow the call.
     Denied(String),
+    /// What the tables together know of the run, and whether any may have forgotten it.
+    Run(TrainingRun, bool),
 }
 
 /// What a table takes of a shard, or of all.

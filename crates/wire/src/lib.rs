@@ -25,6 +25,7 @@ mod lineage;
 mod malformed;
 mod namespace;
 mod per_table;
+mod position;
 mod protobuf;
 mod push;
 mod read;
@@ -65,6 +66,7 @@ pub use lineage::{Landmark, Lineage, Mark};
 pub use malformed::Malformed;
 pub use namespace::Namespace;
 pub use per_table::PerTable;
+pub use position::{Attempt, Counts, Position, Positions, RunId, TrainingRun, TrainingRuns};
 pub use protobuf::strict;
 pub use push::{
     Author, Contents, EarlierPush, Part, Push, PushAttempt, PushedBlock, PushedRow, PushedRows,

@@ -30,6 +30,7 @@ impl Push {
         self.tag.as_ref().map_or(ENVELOPE_BYTES, |tag| Self::max_empty_bytes(&tag.rates))
             + Self::max_rows_bytes(self.rows.count(), self.rows.bytes())
             + self.list_bytes()
+            + self.positions.len() * crate::Position::MAX_BYTES
     }
 
     /// What it counts for in a round: the same, or more if it has many narrow rows.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::{History, LogIndex};
 use crate::generation::{Generation, Moment};
 use crate::lineage::{Lineage, Mark};
+use crate::position::TrainingRuns;
 use crate::retention::RetentionCounts;
 use crate::slack_watch::SlackWatch;
 use crate::window::TableAge;
@@ -130,6 +131,8 @@ pub struct SnapshotInfo {
     pub most_bytes: u64,
     /// The latest entry that ended a restore or an import of one of the tables. No snapshot adds to one from before it.
     pub loaded_at: LogIndex,
+    /// The runs that had last trained each table there.
+    pub runs: Vec<TrainingRuns>,
 }
 
 /// Some of a snapshot's rows.
@@ -369,4 +372,6 @@ pub struct ResumedTable {
     pub steps: u64,
     /// See [`TableStats::origin`].
     pub origin: Origin,
+    /// As they were saved.
+    pub runs: TrainingRuns,
 }

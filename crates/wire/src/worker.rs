@@ -18,6 +18,7 @@ use crate::generation::{Claim, Generation};
 use crate::lineage::Landmark;
 use crate::malformed::Malformed;
 use crate::per_table::PerTable;
+use crate::position::{Attempt, RunId};
 use crate::push::{Author, Part, Push, PushAttempt};
 use crate::read::{FoundRows, OpenTables, TableNews, WantedRows};
 use crate::table_map::{TableMap, TableSet};
@@ -385,6 +386,13 @@ pub enum Refusal {
         "a table is closed, since an earlier release left its restore unfinished: restore it again, or drop it"
     )]
     Closed,
+    /// Give up on that table's rows in the pushes of this `run` before this `attempt`, and send the rest again.
+    #[error(
+        "another program has resumed this job with tables=\"skip ahead\", and has taken its place. End this one, or \
+         resume it too"
+    )]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Superseded { table: TableId, run: RunId, attempt: Attempt },
 }
 
 /// A synchronous step whose parts were more than one log entry may hold, or than the shard had room for. Logs on disk
@@ -440,7 +448,7 @@ impl Refusal {
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
-            Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
+            Self::ShutOut { .. } | Self::Superseded { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }

@@ -33,8 +33,8 @@ const CALLS: &Needs = &[
 ];
 /// `Transfer` needs what its request does.
 const SERVER_CALLS: &Needs = &[
-    (Reader, "TableStats IsHeld Holders Marks Tables Footprints"),
-    (Worker, "Fence Draw IsTrained CountSteps Cut KeepCut Transfer"),
+    (Reader, "TableStats IsHeld Holders Marks Tables Footprints Run"),
+    (Worker, "Fence Draw IsTrained Supersede Cut KeepCut Transfer"),
     (Owner, "Delete BeginDelete AwaitCatalog"),
 ];
 const TRANSFERS: &Needs =

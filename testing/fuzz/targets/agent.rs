@@ -68,7 +68,7 @@ fn write_seeds() {
             [
                 both(|| Operation::Prefetch { steps_ahead: 2 }, rows),
                 both(|| Operation::Lookup, rows),
-                both(|| Operation::Step(Objection::None, None, None), rows),
+                both(|| Operation::Step(Objection::None, None, None, Default::default()), rows),
             ]
         });
         seed(

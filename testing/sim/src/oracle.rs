@@ -152,9 +152,9 @@ impl SentPush {
             }
             self.push.rows = retry.rows.clone();
         }
-        let Push { tag, rows: blocks, author, is_solo, held, writer: _, sequence: _ } = &self.push;
-        let is_same = (blocks, author, is_solo, held)
-            == (&retry.rows, &retry.author, &retry.is_solo, &retry.held)
+        let Push { tag, rows: blocks, author, is_solo, held, positions, writer: _, sequence: _ } = &self.push;
+        let is_same = (blocks, author, is_solo, held, positions)
+            == (&retry.rows, &retry.author, &retry.is_solo, &retry.held, &retry.positions)
             && (retry.tag.is_none() || retry.tag == *tag);
         assert!(is_same && self.rows == rows, "a retry changed\nfrom {:?}\nto {retry:?}", self.push);
     }

@@ -10,7 +10,6 @@ from torchrec.optim import RowWiseAdagrad
 
 import embank
 from embank.torch import RowsMismatch
-from embank.torch.saves._gaps import UNCOUNTED_STEPS
 
 pytestmark = [pytest.mark.filterwarnings("ignore", "error::RuntimeWarning"), pytest.mark.usefixtures("alone")]
 
@@ -108,5 +107,5 @@ def test_steps_are_skipped_from_the_checkpoint_that_was_loaded(client, tmp_path)
     dcp.load(job.state, checkpoint_id=tmp_path / "apart")
     with pytest.raises(RowsMismatch, match="after the load"):
         job.model(*batches(3, 1))
-    assert job.rows.restore(tmp_path / "run", tables="skip ahead").steps_ahead == 10 + UNCOUNTED_STEPS
+    assert job.rows.restore(tmp_path / "run", tables="skip ahead").steps_ahead == 10
     job.train(3)

@@ -97,8 +97,7 @@ def skip_ahead_and_die(client, folder, attempt, tables):
     job, place = new_job(client), folder / "run"
     if attempt:
         ahead = job.rows.restore(place, tables="skip ahead").steps_ahead
-        # Each attempt takes 3 steps after its skip, and a restart adds 2. The last stored bound is 1 high.
-        assert ahead == [5, 10, 16][attempt - 1]
+        assert ahead == 3 * attempt
         dcp.load({"model": job.model}, checkpoint_id=place)
     else:
         job.train(1)

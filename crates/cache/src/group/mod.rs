@@ -393,6 +393,7 @@ impl Group {
             objection,
             wants_versions,
             window,
+            positions,
             earlier_reports,
         } = pending;
         let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
@@ -405,11 +406,18 @@ impl Group {
             Call::Read(batches) => return self.read(rank, batches, progress),
             Call::Step(gradients) => {
                 let terms = (*consent, *objection, false);
-                return self.hand_over(now, rank, *began, (gradients, window), progress, terms);
+                return self.hand_over(now, rank, *began, (gradients, window, positions), progress, terms);
             }
             Call::Drain => {
                 let terms = (*consent, Objection::None, self.steps_to_drain().is_some());
-                return self.hand_over(now, rank, *began, (&mut Vec::new(), window), progress, terms);
+                return self.hand_over(
+                    now,
+                    rank,
+                    *began,
+                    (&mut Vec::new(), window, positions),
+                    progress,
+                    terms,
+                );
             }
             Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
             Call::Control(control) => return self.control(now, rank, control, progress, earlier_reports),

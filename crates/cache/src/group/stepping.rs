@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Claim, Error, Result, Time};
+use embank_wire::{Claim, Error, Position, Positions, Result, Time};
 
 use super::Group;
 use super::by_table::ByTable;
@@ -22,7 +22,7 @@ impl Group {
         now: Time,
         rank: Rank,
         began: Time,
-        (gradients, window): (&mut Vec<Gradients>, &mut Option<Box<WindowStep>>),
+        (gradients, window, positions): (&mut Vec<Gradients>, &mut Option<Box<WindowStep>>, &Positions),
         progress: &mut Progress,
         (consent, objection, is_drain): (fn() -> bool, Objection, bool),
     ) -> Poll<Result<Outcome>> {
@@ -84,6 +84,7 @@ impl Group {
         self.dates.accept(*ticket, |shard| batches.iter().any(|it| !it.rows_of(shard).is_empty()));
         self.lookup_dates.accept(began, rank, gradients);
         self.steps.is_drain = is_drain;
+        self.steps.positions = Position::highest(&self.steps.positions, positions);
         self.steps.hand_over(
             rank,
             std::mem::take(batches),

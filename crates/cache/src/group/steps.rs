@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Error, Full, Result};
+use embank_wire::{Error, Full, Positions, Result};
 
 use super::by_table::ByTable;
 use super::tables::Tables;
@@ -29,6 +29,8 @@ pub(super) struct Steps {
     tables: ByTable<Option<Stepped>>,
     /// The strongest that any trainer has handed over with it.
     pub objection: Objection,
+    /// The highest that any has.
+    pub positions: Positions,
     /// Whether what has been handed over is a drain.
     pub is_drain: bool,
     /// Whether a step has been taken since the term began, and since the last drain.
@@ -69,6 +71,7 @@ impl Steps {
             stepped: Vec::new(),
             tables: ByTable::default(),
             objection: Objection::None,
+            positions: Positions::default(),
             is_drain: false,
             may_have_leases: false,
             unready: BTreeSet::new(),
@@ -230,7 +233,16 @@ impl Steps {
             stepped.map(|it| ((it.gradients.table.handle, it.updates), it.gradients)).unzip();
         let objection = std::mem::take(&mut self.objection);
         let (number, is_drain) = (self.next, self.is_drain);
-        let step = JointStep { parts, tables, objection, steps_to_drain, is_drain, ..JointStep::default() };
+        let positions = std::mem::take(&mut self.positions);
+        let step = JointStep {
+            parts,
+            tables,
+            objection,
+            positions,
+            steps_to_drain,
+            is_drain,
+            ..JointStep::default()
+        };
         (self.next, self.has_asked) = (number + step.steps(), false);
         self.may_have_leases = !is_drain;
         (number, step, updates)

@@ -55,7 +55,8 @@ pub(crate) fn encode(
     summands: Summands<'_>,
     rows: &mut Vec<Row>,
 ) -> (Outgoing, Taken) {
-    let push = Outgoing { last_step: u64::MAX, claims: shard.claims.published(), ..Outgoing::default() };
+    let (claims, positions) = (shard.claims.published(), shard.positions.clone());
+    let push = Outgoing { last_step: u64::MAX, claims, positions, ..Outgoing::default() };
     if rows.is_empty() {
         return (Outgoing { held: shard.watermark.held_updates, ..push }, Taken::default());
     }

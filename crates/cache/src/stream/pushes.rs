@@ -276,13 +276,22 @@ impl Pushes {
                 return true;
             }
             Refusal::Dropped(table) => self.remove_table(table, &reason),
-            Refusal::ShutOut { table, enforced } => {
+            Refusal::ShutOut { table, .. } | Refusal::Superseded { table, .. } => {
                 // Earlier pushes may have been logged before the load. This one was not, and so no later one was.
                 let Subject::Push(_, sequence) = subject else { return false };
                 let first = (sequence.0 - self.writer.acknowledged.0 - 1) as usize;
                 let fate = |place, push: &Outgoing| {
-                    let is_shut_out = place >= first && push.claims.get(table).generation() < Some(enforced);
-                    is_shut_out.then(|| Fate::Refused(reason.clone()))
+                    let is_shut_out = match *refusal {
+                        Refusal::ShutOut { enforced, .. } => {
+                            push.claims.get(table).generation() < Some(enforced)
+                        }
+                        Refusal::Superseded { run, attempt, .. } => push
+                            .positions
+                            .iter()
+                            .any(|it| it.run == run && (1..attempt.0).contains(&it.attempt.0)),
+                        _ => false,
+                    };
+                    (place >= first && is_shut_out).then(|| Fate::Refused(reason.clone()))
                 };
                 self.queue.remove_table(table, fate, &mut self.events);
             }
@@ -342,13 +351,14 @@ impl Pushes {
 
     /// The push at this `place` in the queue. The stream signs it.
     fn request(&self, writer: WriterId, place: usize) -> RequestBody {
-        let Outgoing { tag, rows, whole, claims, held, .. } = &self.queue.pushes[place];
+        let Outgoing { tag, rows, whole, claims, held, positions, .. } = &self.queue.pushes[place];
         let push = Push {
             writer,
             sequence: Sequence(self.writer.acknowledged.0 + place as u64 + 1),
             tag: tag.clone(),
             rows: whole.as_ref().map_or(rows, |whole| &whole.rows).clone(),
             held: *held,
+            positions: positions.clone(),
             ..Push::default()
         };
         let alone_since = whole.as_ref().map(|whole| whole.alone_since.clone()).unwrap_or_default();

@@ -23,6 +23,7 @@ pub(crate) struct Outgoing {
     pub claims: PerTable<Claim>,
     /// See [`embank_wire::Push::held`].
     pub held: u64,
+    pub positions: embank_wire::Positions,
     /// The write bound allows no step after this one while the push is unacknowledged.
     pub last_step: u64,
     /// The memory that it holds on to.

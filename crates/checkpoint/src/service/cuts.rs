@@ -87,6 +87,7 @@ impl Held {
             tables: places.iter().map(|&place| info.tables[place]).collect(),
             is_whole: snapshot.is_whole(),
             histories: places.iter().map(|&place| info.histories[place].clone()).collect(),
+            runs: places.iter().map(|&place| info.runs[place].clone()).collect(),
             times_ms: places.iter().map(|&place| info.times_ms[place]).collect(),
             lineage: shard.lineage().since(earliest.map_or(info.position, |it| it.min(info.position))),
             dropped: info.dropped,

@@ -325,6 +325,7 @@ fn begin(
             is_whole: snapshot.is_whole(),
             most_bytes: snapshot.most_bytes_left(),
             histories: ids().map(|id| shard.round_history(id).cloned().unwrap_or_default()).collect(),
+            runs: ids().map(|id| shard.runs(id).cloned().unwrap_or_default()).collect(),
             times_ms: ids().zip(&undelivered).map(time_ms).collect(),
             lineage: shard.lineage().since(positions().min().unwrap_or(shard.applied())),
             dropped: dropped.into_iter().map(|(id, _)| id).collect(),

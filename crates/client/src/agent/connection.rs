@@ -150,7 +150,7 @@ mod tests {
         let mut connection = Connection { channel, offer, is_overdue: false };
         let (parts, ids, transfer) = Default::default();
         let step = Request::Call {
-            operation: Operation::Step(Default::default(), None, None),
+            operation: Operation::Step(Default::default(), None, None, Default::default()),
             parts,
             ids,
             moves: Vec::new(),

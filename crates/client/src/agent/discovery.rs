@@ -16,27 +16,12 @@ use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connec
 
 use super::channel::Channel;
 use super::protocol::Identity;
-use super::sign;
 
 /// The agent's name. Everyone on the host can list it, but it does not give away the identity that a hello needs.
 pub(super) fn name_of(identity: &Identity) -> String {
-    let family = identity.job.split_once('/').map_or("", |(family, _)| family);
-    with_hash(prefix_of(family), &postcard::to_stdvec(identity).expect("an identity is plain data"))
-}
-
-fn prefix_of(family: &str) -> String {
-    with_hash(format!("embank-agent-{}-", rustix::process::geteuid().as_raw()), family.as_bytes())
-}
-
-fn with_hash(name: String, of: &[u8]) -> String {
-    digest(&SHA256, of).as_ref()[..16].iter().fold(name, |name, byte| name + &format!("{byte:02x}"))
-}
-
-/// Whether this host has an agent, even a paused one, that may hold steps of a job whose name begins with `family` and a slash.
-pub fn may_hold_steps(family: &str) -> bool {
-    let sockets = std::fs::read("/proc/net/unix").unwrap_or_default();
-    let prefix = format!("@{}", prefix_of(family));
-    String::from_utf8_lossy(&sockets).lines().any(|it| it.contains(&prefix) && it.ends_with(sign::SUFFIX))
+    let hash = digest(&SHA256, &postcard::to_stdvec(identity).expect("an identity is plain data"));
+    let prefix = format!("embank-agent-{}-", rustix::process::geteuid().as_raw());
+    hash.as_ref()[..16].iter().fold(prefix, |name, byte| name + &format!("{byte:02x}"))
 }
 
 /// Connects to the agent, if it is running.

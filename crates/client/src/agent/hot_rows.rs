@@ -39,13 +39,13 @@ pub(super) fn lend_moves(
     loans: &Loans,
     offered: &mut Offered,
 ) -> Option<(Operation, Vec<LentRows>)> {
-    let Operation::Step(objection, Some(window), why_out) = operation else {
+    let Operation::Step(objection, Some(window), why_out, positions) = operation else {
         return Some((operation.clone(), Vec::new()));
     };
     let lent = lend(window.moves.iter().map(|it| &it.1), loans, offered)?;
     let moves = window.moves.iter().map(|it| (it.0, HotRows::default())).collect();
     let window = WindowStep { moves, tables: window.tables.clone(), ..**window };
-    Some((Operation::Step(*objection, Some(window.into()), *why_out), lent))
+    Some((Operation::Step(*objection, Some(window.into()), *why_out, positions.clone()), lent))
 }
 
 /// Undoes [`lend_moves`].
@@ -54,7 +54,7 @@ pub(super) fn take_moves(operation: &Operation, lent: &[LentRows], borrowed: &Bo
     if lent.iter().map(|it| it.floats as usize).sum::<usize>() > MAX_MEMORY_BYTES / size_of::<f32>() {
         return None;
     }
-    if let Operation::Step(_, Some(window), _) = &mut operation {
+    if let Operation::Step(_, Some(window), ..) = &mut operation {
         for ((_, moves), lent) in window.moves.iter_mut().zip(lent) {
             *moves = take(*lent, borrowed)?;
         }

@@ -30,8 +30,6 @@ pub mod protocol;
 mod remote;
 pub mod service;
 #[cfg(target_os = "linux")]
-mod sign;
-#[cfg(target_os = "linux")]
 mod wait;
 
 use std::ffi::OsString;
@@ -41,18 +39,10 @@ use embank_link::{Security, SecurityArgs};
 use serde::{Deserialize, Serialize};
 
 #[cfg(target_os = "linux")]
-pub use self::discovery::may_hold_steps;
-#[cfg(target_os = "linux")]
 pub use self::process::{detach, serve};
 #[cfg(target_os = "linux")]
 pub(crate) use self::remote::join;
 use crate::error::{Error, Result};
-
-/// Only Linux has agents.
-#[cfg(not(target_os = "linux"))]
-pub fn may_hold_steps(_family: &str) -> bool {
-    false
-}
 
 /// How to start an agent.
 #[derive(Clone, Default)]

@@ -27,7 +27,6 @@ use super::note;
 use super::offer::Offer;
 use super::protocol::{BUILD, Declaration, Hello, Reply, Request};
 use super::service::Service;
-use super::sign::Sign;
 use crate::control::ControlClient;
 use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
@@ -42,8 +41,6 @@ const ORPHANS_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const MAX_CONNECTIONS: usize = 1024;
 /// How often a trainer looks whether another that has its number has confirmed that, or given it up.
 const RIVAL_CHECK_INTERVAL: Duration = Duration::from_millis(5);
-/// How often the agent looks whether its [`Sign`] can come down.
-const SIGN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 thread_local! {
     /// The connection that this thread serves.
@@ -69,7 +66,6 @@ struct Agent {
     trainers: Mutex<HashMap<Rank, Joined>>,
     /// Those whose close has run to its end. The agent goes on delivering for the others.
     closed: Mutex<HashSet<Rank>>,
-    sign: Sign,
 }
 
 /// Runs `agent`, a command that calls [`serve`], with nothing of this process's but its standard input.
@@ -102,15 +98,6 @@ pub fn serve(name: String) -> io::Result<()> {
     starter.shutdown(Shutdown::Write)?;
     let Some(listener) = listener else { return Ok(()) };
     let agent = Arc::new(Agent { name, ..Agent::default() });
-    let watched = agent.clone();
-    std::thread::Builder::new().name("embank-sign".into()).spawn(move || {
-        loop {
-            watched.sign.wait_until_raised();
-            std::thread::sleep(SIGN_CHECK_INTERVAL);
-            let host = watched.host.lock().as_ref().map(|it| it.0.clone());
-            watched.sign.lower_if(|| host.is_some_and(|it| it.has_delivered_all()));
-        }
-    })?;
     accept_until_idle(starter, listener, &agent)?;
     let Some((host, _)) = agent.host.lock().take() else { return Ok(()) };
     let leave_note = |text: &String| note::leave(&agent.name, text);
@@ -182,8 +169,6 @@ impl Agent {
                 other => matches!(other, Request::Confirm),
             };
             is_confirmed.fetch_or(confirms, SeqCst);
-            let is_step = matches!(request, Request::Call { operation: Operation::Step(..), .. });
-            let _raised = is_step.then(|| self.sign.raise(&self.name)).transpose()?;
             if let Some(reply) = service.serve(&request) {
                 if let Request::Call { operation, .. } = &request {
                     match (operation, &reply) {

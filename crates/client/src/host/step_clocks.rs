@@ -61,7 +61,7 @@ impl StepClocks {
         match operation {
             Operation::Lookup => clock.has_looked_up = true,
             Operation::Control(Control::Verdict) => clock.has_looked_up = false,
-            Operation::Step(objection, window, why_out) if has_succeeded => {
+            Operation::Step(objection, window, why_out, _) if has_succeeded => {
                 self.windows = (window.as_ref().map(|it| it.stride), why_out.filter(|_| window.is_none()));
                 clock.times.steps += 1;
                 // One that may be objected to comes from the backward pass. The model goes on until its verdict.
@@ -110,7 +110,7 @@ mod tests {
         let (mut clocks, at) = (StepClocks::default(), |us| Time::default() + Duration::from_micros(us));
         let calls = [
             (0, Operation::Lookup),
-            (10, Operation::Step(Objection::Possible, None, None)),
+            (10, Operation::Step(Objection::Possible, None, None, Default::default())),
             (110, Operation::Control(Control::Verdict)),
         ];
         for (us, operation) in calls {

@@ -160,6 +160,7 @@ impl Calls for Trainer {
                                 .with_objection(operation.objection())
                                 .with_versions(wants_versions)
                                 .in_window(operation.window())
+                                .at(operation.positions())
                         })
                     })?;
                     if let Operation::Control(Control::Settle) = operation {

@@ -103,7 +103,7 @@ impl Scheduler {
     /// Notes a write that is about to be logged at `index`.
     pub fn note(&mut self, index: LogIndex, entry: &LogEntry, shard: &Shard) {
         self.has_just_deleted = matches!(entry, LogEntry::Delete(_));
-        if let LogEntry::Fence(_) = entry {
+        if let LogEntry::Fence(_) | LogEntry::Supersede { .. } = entry {
             self.last_fence = index;
         }
         self.overflow.note(index, entry, shard);

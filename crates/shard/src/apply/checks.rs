@@ -80,7 +80,7 @@ impl Shard {
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
             LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
-            LogEntry::CountSteps { tables, .. } => {
+            LogEntry::CountSteps { tables, .. } | LogEntry::Supersede { tables, .. } => {
                 tables.iter().try_for_each(|&it| self.listed(it, false).map(drop))
             }
             LogEntry::Fence(fence) => self.check_fence(fence),

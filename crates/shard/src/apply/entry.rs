@@ -6,8 +6,8 @@ use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
 use embank_wire::{
-    Catalog, CatalogChange, EarlierPush, Fence, LogIndex, Malformed, Mark, OversizedStep, Push, RemovalCause,
-    Retired, TableSet, WriterId, frame,
+    Attempt, Catalog, CatalogChange, EarlierPush, Fence, LogIndex, Malformed, Mark, OversizedStep, Push,
+    RemovalCause, Retired, RunId, TableSet, WriterId, frame,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,10 +70,12 @@ pub enum LogEntry {
     Round(Round),
     /// As [`Self::Catalog`], with only the tables that differ. It changes nothing unless it is for the shard's revision.
     CatalogChange(CatalogChange),
-    /// The tables' job has taken so many steps without a gradient, and could not note that beside its save.
+    /// Up to format 11: the tables' job has taken so many steps without a gradient, and could not note that beside its save.
     CountSteps { tables: Vec<TableId>, steps: u32 },
     /// Closes the writers of all hosts of a round that was too large, or found no room. Each hears why, from whichever primary it asks.
     RefuseRound { writers: Vec<WriterId>, oversized: OversizedStep },
+    /// A restart has taken over a run in these tables. No write is logged behind it until it is applied.
+    Supersede { tables: Vec<TableId>, run: RunId, attempt: Attempt },
 }
 
 impl LogEntry {
@@ -130,7 +132,9 @@ impl LogEntry {
             Self::Delete(it) => {
                 ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
             }
-            Self::Fence(Fence { tables, .. }) | Self::CountSteps { tables, .. } => size_of_val(&tables[..]),
+            Self::Fence(Fence { tables, .. })
+            | Self::CountSteps { tables, .. }
+            | Self::Supersede { tables, .. } => size_of_val(&tables[..]),
             Self::RefuseRound { writers, .. } => size_of_val(&writers[..]),
             Self::Round(round) => {
                 round.overlaps.bytes()

@@ -108,6 +108,7 @@ impl Shard {
                     let mut writes = EntryWrites::default();
                     writes.add(push.author, name);
                     stats.note_writes(writes, at.index);
+                    push.positions.iter().for_each(|it| stats.runs.note(it));
                     if !is_overwrite {
                         stats.trained_at = at.index;
                     }

@@ -4,7 +4,9 @@
 //! that of their arrival. A [`crate::Preview`] shows readers the step before it is logged, with the same arithmetic.
 
 use embank_rows::{ShardSalt, TableId};
-use embank_wire::{Author, Catalog, Echo, Forecast, JobId, Push, Rates, Step, TableInfo, WriterId};
+use embank_wire::{
+    Author, Catalog, Echo, Forecast, JobId, Positions, Push, Rates, Step, TableInfo, WriterId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::histories::RoundTerms;
@@ -85,6 +87,12 @@ impl Round {
             rates.add(&tag.rates);
             rates.bound_by(catalog);
         }
+        let mut last = Positions::default();
+        for push in &mut pushes {
+            if std::mem::replace(&mut last, push.positions.clone()) == push.positions {
+                push.positions = Positions::default();
+            }
+        }
         let (rates, rules) = (rates.means(), Self::RULES);
         Self { step, hosts, rates, pushes, is_exact, overlaps, rules, window, echo: None, newcomers }
     }
@@ -158,7 +166,7 @@ impl Shard {
         let terms = RoundTerms { step, hosts, is_exact, rules, stride, trained_steps, pushed_rows, echo };
         let default_rate = |it: &SummedTable| (it.id, self.tables.at(it.place).spec.optimizer.lr());
         self.histories.note_round(terms, &round.rates, self.sums.mentions.tables().iter().map(default_rate));
-        self.count_round(at, round.author());
+        self.count_round(at, round);
         self.count_training(at.index, &pushes);
         self.step_rows(at, terms, &pushes, &moves);
         if let Some(most) = rates::most_kept(self.catalog.tables.len()).filter(|_| round.rules > 0) {
@@ -167,12 +175,15 @@ impl Shard {
     }
 
     /// Moves the counts and clocks of the tables that have rows in the round.
-    fn count_round(&mut self, at: ApplyContext, author: Option<Author>) {
+    fn count_round(&mut self, at: ApplyContext, round: &Round) {
+        let (author, positions) =
+            (round.author(), Vec::from_iter(round.pushes.iter().flat_map(|it| &*it.positions)));
         self.news.note_write(author, at.index);
         author.inspect(|&author| self.job_rounds.add(author, at.index));
         for summed in self.sums.mentions.tables() {
             let stats = self.tables.stats_at(summed.place);
             stats.note_writes(summed.writes, at.index);
+            positions.iter().for_each(|it| stats.runs.note(it));
             stats.trained_at = at.index;
             // Rows that were not admitted take no step.
             let steps = u64::from(summed.updates > 0);

@@ -2,7 +2,7 @@
 
 use embank_rows::Version;
 use embank_wire::transfer::{Origin, RoundHistory};
-use embank_wire::{Author, LogIndex, RetentionCounts, Retired};
+use embank_wire::{Author, LogIndex, RetentionCounts, Retired, TrainingRuns};
 use serde::{Deserialize, Serialize};
 
 use crate::read::clocks::OwnRises;
@@ -66,6 +66,7 @@ pub(crate) struct PushStats {
     pub odometer: Odometer,
     /// The position of its latest eviction.
     pub eviction_cutoff: LogIndex,
+    pub runs: TrainingRuns,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,

@@ -28,7 +28,8 @@ impl Shard {
         self.generations(table).announced
     }
 
-    /// Refuses a push that has rows or a rate for a table whose enforced generation is above the host's claim.
+    /// Refuses a push that has rows or a rate for a table whose enforced generation is above the host's claim, or rows of
+    /// an attempt that has been superseded.
     pub fn check_claims(&self, push: &Push, claims: &PerTable<Claim>) -> Result<(), Refusal> {
         self.check_final_claims(push, claims, |_| true)
     }
@@ -40,6 +41,7 @@ impl Shard {
         claims: &PerTable<Claim>,
         is_final: impl Fn(Claim) -> bool,
     ) -> Result<(), Refusal> {
+        self.check_attempts(push)?;
         let outdated = claims.zip(&self.overview.enforced, |claim, enforced| {
             let generation = claim.generation().unwrap_or_default();
             (is_final(claim) && generation < enforced).then_some(generation)

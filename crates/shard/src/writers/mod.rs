@@ -10,6 +10,7 @@
 
 pub(crate) mod authors;
 pub(crate) mod generations;
+pub(crate) mod runs;
 pub(crate) mod seats;
 pub(crate) mod trail;
 

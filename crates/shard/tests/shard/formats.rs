@@ -111,7 +111,7 @@ fn flat_entries() -> Vec<LogEntry> {
     let mut rows = rows.finish();
     rows.set_verdicts(vec![(0, Verdict::Admit(KeptGradient(63))), (1, Verdict::Count(KeptGradient(0)))]);
     let (writer, sequence, author) = (WriterId(16), Sequence(17), Author(5));
-    let push = Push { writer, sequence, tag: None, rows, author, is_solo: true, held: 6 };
+    let push = Push { writer, sequence, tag: None, rows, author, is_solo: true, held: 6, ..Push::default() };
     let part = |host, pushes: &[(u32, u64)], reads: &[(u32, u64)]| {
         let [pushes, reads] =
             [pushes, reads].map(|rows| rows.iter().map(|it| (TableId(it.0), RowId(it.1))).collect());
@@ -237,6 +237,7 @@ fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: u32::MAX }, &[1.0], 0));
     let rows = crate::joined(&vec![rows.finish(); 3]);
     let push = Push {
+        positions: Default::default(),
         writer: WriterId(u64::MAX),
         sequence: Sequence(u64::MAX),
         tag: None,

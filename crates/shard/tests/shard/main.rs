@@ -12,6 +12,7 @@ mod news;
 mod pushes;
 mod retention;
 mod rounds;
+mod runs;
 mod scans;
 mod tier;
 mod watch;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::rows::PushedRows;
 use crate::cluster::JobId;
 use crate::forecast::Forecast;
+use crate::position::Positions;
 use crate::table_map::TableMap;
 use crate::window::{Stride, WindowPart};
 use crate::worker::{Sequence, Step, WriterId};
@@ -35,6 +36,8 @@ pub struct Push {
     /// How many more updates its host held for this shard when it made the push. They count as abandoned if the
     /// writer is closed before another push.
     pub held: u64,
+    /// Where its host was when it made the push. In a round, it is left out if the push before has the same.
+    pub positions: Positions,
 }
 
 /// The learning rate of each table that has gradients in a step.

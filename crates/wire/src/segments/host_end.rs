@@ -6,10 +6,12 @@ use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
     RequestSegment, ShortIds, WindowBody, if_new,
 };
+use super::positions::Change;
 use super::subsets;
 use crate::columns::{self, MAX_ROWS_BYTES};
 use crate::frame::{self, Outgoing};
 use crate::malformed::Malformed;
+use crate::position::Positions;
 use crate::push::{Author, Push, PushAttempt, RoundTag};
 use crate::read::WantedRows;
 use crate::short_ids::{IdShortener, Remember, RingSize};
@@ -25,6 +27,8 @@ pub struct HostEnd {
     /// The ids of the frame that is being written, which get short names.
     new_ids: Vec<u8>,
     known_ids: Vec<u8>,
+    /// Those of the last push.
+    positions: Positions,
 }
 
 /// What the segments of a frame have said so far.
@@ -40,7 +44,8 @@ struct Said<'a> {
 impl HostEnd {
     /// For a connection on which the host may remember up to so many `ids`, in order to give them short names.
     pub fn new(ids: usize) -> Self {
-        Self { most_ids: ids, shortener: None, new_ids: Vec::new(), known_ids: Vec::new() }
+        let (new_ids, known_ids, positions) = Default::default();
+        Self { most_ids: ids, shortener: None, new_ids, known_ids, positions }
     }
 
     /// Adds these `requests` to what is to be written, in as few frames as a server takes. Returns how many those are.
@@ -120,7 +125,8 @@ impl HostEnd {
     }
 
     fn push<'a>(&mut self, push: &'a Push, attempt: &PushAttempt, said: &mut Said<'a>) -> PushBody {
-        let Push { sequence, held, ref rows, writer: _, tag: _, author: _, is_solo: _ } = *push;
+        let Push { sequence, held, ref rows, ref positions, writer: _, tag: _, author: _, is_solo: _ } =
+            *push;
         let PushAttempt { alone_since, claims: _, progress: _, is_last_try } = attempt;
         let rows = self.columns(&rows.ids, &rows.blocks, rows.has_compact_block().then_some(Remember::No));
         let forecast = push.forecast().map(|forecast| {
@@ -141,6 +147,7 @@ impl HostEnd {
             alone_since: alone_since.clone(),
             window,
             is_last_try: *is_last_try,
+            positions: Change::to(positions, &mut self.positions),
         }
     }
 

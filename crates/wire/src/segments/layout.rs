@@ -6,6 +6,7 @@ use bytes::Bytes;
 use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
+use super::positions::Change;
 use crate::cluster::{ClusterId, History, LogIndex};
 use crate::generation::Claim;
 use crate::hot_rows::HotRows;
@@ -91,6 +92,8 @@ pub(super) struct PushBody {
     pub alone_since: PerTable<LogIndex>,
     pub window: Option<Box<WindowBody>>,
     pub is_last_try: bool,
+    /// It counts from the last push of the connection, and not just of the frame.
+    pub positions: Option<Change>,
 }
 
 #[derive(Serialize, Deserialize)]

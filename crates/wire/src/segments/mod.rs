@@ -7,6 +7,7 @@
 mod gatherer;
 mod host_end;
 mod layout;
+mod positions;
 mod server_end;
 mod subsets;
 #[cfg(test)]

@@ -11,6 +11,7 @@ use crate::columns::{MAX_REQUEST_FRAME_BYTES, ensure};
 use crate::forecast::{Forecast, RowList};
 use crate::frame::{Messages, Outgoing};
 use crate::malformed::Malformed;
+use crate::position::Positions;
 use crate::push::{Push, PushAttempt, PushedRows};
 use crate::read::WantedRows;
 use crate::short_ids::{IdExpander, Remember, RingSize};
@@ -26,6 +27,8 @@ pub struct ServerEnd {
     expander: Option<IdExpander>,
     /// How many ids it remembers, until the host has been told.
     untold_ids: u32,
+    /// Those of the last push.
+    positions: Positions,
 }
 
 /// The requests of one frame, which [`ServerEnd::next`] decodes one at a time. A tiny one takes a hundred times as much
@@ -80,7 +83,7 @@ impl ServerEnd {
         let body = match body {
             Body::Open(id) => RequestBody::Open(id),
             Body::Close(writer) => RequestBody::Close(writer),
-            Body::Push(push) => requests.push(push)?,
+            Body::Push(push) => requests.push(push, &mut self.positions)?,
             Body::Read(read) => requests.read(read)?,
         };
         let AboutHost { cluster, history, ref tables, .. } = requests.host;
@@ -141,8 +144,10 @@ impl<'a> Requests<'a> {
 
     fn push(
         &mut self,
-        PushBody { sequence, held, mut rows, forecast, alone_since, window, is_last_try }: PushBody,
+        PushBody { sequence, held, mut rows, forecast, alone_since, window, is_last_try, positions: change }: PushBody,
+        positions: &mut Positions,
     ) -> Result<RequestBody, Malformed> {
+        change.map_or(Ok(()), |it| it.apply(positions))?;
         let rows = PushedRows { ids: self.ids(&mut rows)?, blocks: rows.blocks, verdicts: None };
         let AboutPushes { mut tag, claims, is_solo } = self.pushes.clone();
         if let (Some(ForecastBody { pushes, reads, is_compact }), Some(tag)) = (forecast, &mut tag) {
@@ -154,7 +159,7 @@ impl<'a> Requests<'a> {
             tag.window = Some(Box::new(self.window(*window)?));
         }
         let (writer, author) = (self.shard.writer.unwrap_or_default(), self.host.author);
-        let push = Push { writer, sequence, tag, rows, author, is_solo, held };
+        let push = Push { writer, sequence, tag, rows, author, is_solo, held, positions: positions.clone() };
         Ok(RequestBody::Push(
             push,
             PushAttempt { claims, alone_since, progress: self.progress(), is_last_try },

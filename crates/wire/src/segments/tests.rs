@@ -104,8 +104,16 @@ fn last_part_and_read(shard: u32, step: u64, rows: u64, format: Format, tables: 
         calls: 1,
         ..Progress::default()
     };
-    let push =
-        Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), author, is_solo: false, held: rows };
+    let push = Push {
+        writer,
+        sequence,
+        tag: Some(tag),
+        rows: pushed.finish(),
+        author,
+        is_solo: false,
+        held: rows,
+        ..Push::default()
+    };
     let claims = PerTable::all(Claim::Settled(Generation(1)));
     let attempt = PushAttempt { claims, progress: progress.clone(), ..PushAttempt::default() };
     let forecast = Some(InForecast { job: JobId(!0), host: 0, place: 0 });
@@ -367,5 +375,23 @@ proptest! {
             let listed = rows.iter().map(|(_, floats)| HotRows::row_bytes(floats.len()));
             prop_assert_eq!((rows.iter().count(), listed.sum::<usize>()), (rows.count(), rows.bytes()));
         }
+    }
+}
+
+#[test]
+fn a_position_costs_a_few_bytes_a_step_and_a_retry_has_its_own() {
+    let (mut with, mut without, tables) = (Connection::new(), Connection::new(), every_other_table(2));
+    for (number, step) in [1_000_000, 1_000_001, 1_000_002, 1_000_001].into_iter().enumerate() {
+        let mut requests = step_on(4, step, 10, &tables);
+        let plain = without.ask(&requests)[0];
+        let counts = [step, 500 * step, step, 0, 0, 0];
+        let position = crate::Position { run: crate::RunId(!0), attempt: crate::Attempt(9), slot: 0, counts };
+        for request in &mut requests {
+            if let RequestBody::Push(push, _) = &mut request.body {
+                push.positions = [position].into();
+            }
+        }
+        let more = with.ask(&requests)[0] - plain;
+        assert!(more <= if number == 0 { crate::Position::MAX_BYTES } else { 8 }, "{more}");
     }
 }

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from copy import copy as shallow_copy
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import repeat
 from typing import Any, Generic, Literal, TypeVar
+from weakref import ref
 
 from torch import nn
 from torch.utils.data import DataLoader
@@ -30,6 +31,7 @@ from embank.torch.prefetching._read_ahead import (
     may_be_ahead_unseen,
     state_dict_of,
 )
+from embank.torch.prefetching._tally import Loop, Program, Source
 from embank.torch.tensors._lookup import Call
 
 T = TypeVar("T")
@@ -65,7 +67,9 @@ def prefetch(
 
     If the loader has a ``state_dict()``, the result's gives the position after the last batch that your loop
     has had. ``save`` stores that position, whether you give it the loader or the result. If ``resume`` is
-    given the result, the next loops also pass over the batches that the rows have seen since the save.
+    given the result, the next loops also pass over the batches that the rows have seen since the save. A loop
+    that the old job had left by ``break`` then yields nothing. If the old job had gone on to another loader,
+    the next loop over any loader that begins with the model in ``train()`` mode passes over the rest.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -259,24 +263,15 @@ def refuse_unseen_position(key: str, stateful: object) -> None:
         )
 
 
-def unskipped(state: Mapping[str, Any]) -> dict[str, int]:
-    """How many batches each loader in ``state`` has yet to skip. Its own position omits those."""
+def loaders_in(state: Mapping[str, Any], others: Collection[str] = ()) -> dict[str, Source]:
+    """The results of ``prefetch``, the loaders that it has been given, and those under the ``others``."""
     found = {key: it._own_parts()[0] if _is_wrapper(it) else known(it) for key, it in state.items()}
-    return {key: it.to_skip for key, it in found.items() if it and it.to_skip}
+    return {key: (it or ReadAhead.of(state[key])).source for key, it in found.items() if it or key in others}
 
 
-def prefetches_in(state: Mapping[str, Any]) -> list[str]:
-    return [key for key, it in state.items() if _is_wrapper(it)]
-
-
-def skip(state: Mapping[str, Any], batches: Mapping[str, int], steps: Mapping[str, int]) -> None:
-    """Has loaders pass over their ``batches``, and the results of ``prefetch`` over their ``steps`` too."""
-    for key, it in state.items():
-        if _is_wrapper(it):
-            read_ahead, prefetcher = it._own_parts()
-            read_ahead.to_skip = batches.get(key, 0) + steps.get(key, 0) * prefetcher._batches_per_step
-        elif key in batches:
-            ReadAhead.of(it).to_skip = batches[key]
+def prefetches_in(state: Mapping[str, Any]) -> dict[str, int]:
+    """The ``batches_per_step`` of each result of ``prefetch``."""
+    return {key: it._own_parts()[1]._batches_per_step for key, it in state.items() if _is_wrapper(it)}
 
 
 def _is_wrapper(value: object) -> bool:
@@ -314,9 +309,9 @@ class _Prefetcher(Generic[T]):
         held = ReadAhead.of(loader).begin(loader, self._after_stop or default_after_stop(loader), state_dict)
         # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
         batches = map(next, repeat(begin()))
-        if self._batches_ahead or held.batches or held.raised or ReadAhead.of(loader).to_skip:
+        if self._batches_ahead or held.batches or held.raised:
             return _Epoch(self, batches, loader, held, state_dict)
-        return batches
+        return _Counted(self, batches, loader)
 
     def _wanted_ahead(self) -> int:
         """How many batches to hold. Windows need all those of two windows, however many make a step."""
@@ -383,7 +378,41 @@ class _Prefetcher(Generic[T]):
             self._guesser.learn(ahead.batch, watch.calls)
 
 
-class _Epoch(Generic[T]):
+class _Counted(Generic[T]):
+    """A loop that reads nothing ahead. It only skips what a crashed job has had, and counts its batches."""
+
+    def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
+        self._prefetcher, self._batches, self._read_ahead = prefetcher, batches, ReadAhead.of(loader)
+        continues = prefetcher._after_stop == "continue" or isinstance(loader, Iterator)
+        banks = [bank for it in prefetcher._modules for bank in it._banks]
+        names = frozenset(name for it in banks for name in it.names)
+        self._loop, self._has_begun = Loop(self._read_ahead.source, names, ref(self), continues), False
+        trained = [it.client for it in banks if it.trainer] or [it.client for it in banks]
+        self._program = Program.of(trained[0]) if trained else Program()
+
+    def __iter__(self) -> Iterator[T]:
+        return self
+
+    def __next__(self) -> T:
+        if not self._has_begun:
+            self._has_begun = True
+            self._program.begin_loop(
+                self._loop, any(it._is_training_call() for it in self._prefetcher._modules)
+            )
+        try:
+            batch = self._next()
+        except StopIteration:
+            self._loop.has_met_end = True
+            raise
+        self._loop.uncounted += 1
+        return batch
+
+    def _next(self) -> T:
+        self._read_ahead.source.skip.pass_over(self._batches, self._loop)
+        return next(self._batches)
+
+
+class _Epoch(_Counted[T]):
     """One loop over a loader. An exception would end a generator, and lose the batches that it has taken."""
 
     def __init__(
@@ -394,11 +423,12 @@ class _Epoch(Generic[T]):
         held: Held,
         state_dict: Callable[[], Any] | None,
     ) -> None:
-        self._prefetcher, self._batches, self.held, self._state_dict = prefetcher, batches, held, state_dict
+        super().__init__(prefetcher, batches, loader)
+        # What is known of a loader's sources goes with it, so the loop keeps it.
+        self.held, self._state_dict, self._loader = held, state_dict, loader
         # A list runs no code that could refill a batch, and a loop may change its batches for the next epoch.
         self._copies = prefetcher._copies and type(loader) not in (list, tuple)
         self._may_follow_loader = default_after_stop(loader) != "restart"
-        self._read_ahead = ReadAhead.of(loader)
         self._read_ahead.loops.add(self)
         for ahead in held.batches:  # An earlier loop may have had other modules.
             ahead.calls, ahead.announced_for = [], None
@@ -410,13 +440,11 @@ class _Epoch(Generic[T]):
         self._ending: Any = None
         """Accelerate's loader, if its last batch is among those that are ahead."""
 
-    def __iter__(self) -> Iterator[T]:
-        return self
-
-    def __next__(self) -> T:
+    def _next(self) -> T:
         prefetcher, place, read_ahead = self._prefetcher, self._place, self._read_ahead
         ahead, raised = self.held.batches, self.held.raised
         next(self._in_use, None)
+        self._loop.is_trained_on |= bool(place.training)
         position = self._position()
         # Past its end or an error, a pass cannot be asked whether it follows its loader's position.
         if ahead and raised and position and self._may_follow_loader and read_ahead.has_moved(position):
@@ -444,6 +472,7 @@ class _Epoch(Generic[T]):
     def close(self) -> None:
         """Ends the loop early, as for a generator."""
         self._read_ahead.loops.discard(self)
+        self._loop.iterator = self._loader = None
         self._in_use, self._batches, self._ending = iter(()), iter(()), None
         self.held, self._read_ahead, self._state_dict = Held(), ReadAhead(), None
 
@@ -464,9 +493,7 @@ class _Epoch(Generic[T]):
     def _take(self) -> None:
         outer = self._loader_at_its_end()
         try:
-            while self._read_ahead.to_skip:
-                next(self._batches)
-                self._read_ahead.to_skip -= 1
+            self._read_ahead.source.skip.pass_over(self._batches, self._loop)
             batch = copy_of(next(self._batches)) if self._copies else next(self._batches)
         except StopIteration as end:  # Its traceback would keep this loop alive after a `break`.
             return self.held.raised.append(StopIteration(*end.args))

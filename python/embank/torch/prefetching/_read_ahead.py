@@ -6,10 +6,13 @@ pass the loader itself to ``save``.
 
 from __future__ import annotations
 
+import gc
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
+from types import FunctionType, ModuleType
 from typing import Any, Literal
 from weakref import WeakSet, WeakValueDictionary, finalize
 
@@ -18,12 +21,15 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset
 
 from embank.torch.prefetching._position import Path, Position
+from embank.torch.prefetching._tally import Source
 
 AfterStop = Literal["restart", "continue"]
 
 _SEQUENCES: tuple[Any, ...] = list, tuple, range, deque, Sequence, torch.Tensor, np.ndarray
 _LIBRARIES = "torch", "torchdata", "accelerate", "embank"
 """Their subclasses of ``DataLoader`` begin a new pass in each loop, as others need not."""
+_NOT_USERS = {*_LIBRARIES, *sys.stdlib_module_names, "numpy", "pandas", "pyarrow"} - {"__main__"}
+_MOST_PARTS, _LONGEST_LIST = 20_000, 100
 
 
 def default_after_stop(loader: Any) -> AfterStop | None:
@@ -43,12 +49,34 @@ def _is_sequence(loader: object) -> bool:
 
 
 def _sources_of(loader: Any) -> set[int] | None:
-    """The ids of the other objects that reading the loader advances. It is ``None`` if they may be any."""
-    if isinstance(loader, DataLoader):
-        inner = getattr(loader.batch_sampler, "sampler", None)
-        return {id(it) for it in (loader.dataset, loader.sampler, loader.batch_sampler, inner)}
-    is_stateful = hasattr(loader, "state_dict") and not isinstance(loader, Iterator)
-    return set() if is_stateful or _is_sequence(loader) else None
+    """The ids of the stateful objects that the loader can reach. It is ``None`` if they may be any."""
+    if _is_sequence(loader) and not isinstance(loader, DataLoader):
+        return set()
+    if isinstance(loader, Iterator) or not (isinstance(loader, DataLoader) or hasattr(loader, "state_dict")):
+        return None
+    roots = (
+        [loader.dataset, loader.sampler, loader.batch_sampler] if isinstance(loader, DataLoader) else [loader]
+    )
+    seen, queue = {id(it): it for it in roots}, deque(roots)
+    while queue and len(seen) < _MOST_PARTS:
+        new = {id(it): it for it in _parts_of(queue.popleft()) if id(it) not in seen}
+        seen |= new
+        queue += new.values()
+    return {key for key, it in seen.items() if hasattr(type(it), "state_dict")}
+
+
+def _parts_of(value: Any) -> list[Any]:
+    """What it refers to, with the global variables that a user's code names, but not all of a long list."""
+    if isinstance(value, ModuleType | torch.Tensor | torch.nn.Module):
+        return []
+    if isinstance(value, type | FunctionType) and str(value.__module__).partition(".")[0] in _NOT_USERS:
+        return []
+    if isinstance(value, FunctionType):
+        named = [value.__globals__[it] for it in value.__code__.co_names if it in value.__globals__]
+        return [*named, value.__closure__, value.__defaults__]
+    if isinstance(value, list | tuple | dict | set | deque) and len(value) > _LONGEST_LIST:
+        return list(islice(value.values() if isinstance(value, dict) else value, _LONGEST_LIST))
+    return list(filter(gc.is_tracked, gc.get_referents(value)))
 
 
 @dataclass(eq=False)
@@ -70,6 +98,7 @@ class ReadAhead:
     """Whether the program has dropped a loader that was ahead, and whose sources may be any."""
 
     def __init__(self) -> None:
+        self.source = Source()
         self.loops: WeakSet[Any] = WeakSet()
         """The loops over ``prefetch`` that may still ask for a batch."""
         self.yielded: Position | None = None
@@ -82,8 +111,6 @@ class ReadAhead:
         """Whether the loader has given more than the latest loop has had, be it only its end."""
         self.is_missing = False
         """Whether the loader is a copy of one that was ahead."""
-        self.to_skip = 0
-        """How many of the loader's next batches a crashed job's rows have seen, be they of later passes."""
         self._held = Held()
         self._loader: object = None
         self._sources: set[int] | None = set()
@@ -172,7 +199,9 @@ class ReadAhead:
         for held in self._held, *(it.held for it in self.loops):
             held.batches.clear()
             held.raised.clear()
-        self.yielded, self.is_missing, self.is_beyond_loop, self.to_skip = None, False, False, 0
+        self.yielded, self.is_missing, self.is_beyond_loop = None, False, False
+        skip = self.source.skip
+        skip.batches = skip.loops = skip.in_loops = 0
 
 
 _BY_LOADER: WeakValueDictionary[int, ReadAhead] = WeakValueDictionary()

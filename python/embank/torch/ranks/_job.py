@@ -80,7 +80,7 @@ class Membership:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
         self._host_timeout, self._windows = host_timeout, windows
         self._grid: Grid | None = None
-        # It begins the names of all its jobs, so that a resume finds their agents.
+        # It begins the names of all its jobs.
         self._family = uuid.uuid4().hex[-16:]
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
@@ -306,23 +306,9 @@ def refuse_first_rank_alone(banks: Sequence[_Trained], ranks: Ranks, call: str) 
             membership.company.require(call, membership.tables[0].client._options["timeout"])
 
 
-def families_of(tables: Sequence[Table]) -> list[str]:
-    """The families of the optimizers' jobs, whose agents may hold steps that no shard has heard of."""
-    return [family_of(it) for it in _jobs_of_optimizers(tables)]
-
-
 def longest_stride(tables: Sequence[Table]) -> int:
     """The most steps that a job of these tables may take between two rounds of a shard, or 0."""
     return max((it.info.staleness.stride or 0 for it in tables), default=0)
-
-
-def family_of(job: Job) -> str:
-    return job.name.partition("/")[0]
-
-
-def open_jobs_of(families: Sequence[str]) -> list[Job]:
-    """The open jobs of these families that this process is in, through any of its clients."""
-    return [it for it in list(_OF_OPTIMIZERS) if family_of(it) in families and not it.closed]
 
 
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:

@@ -15,7 +15,6 @@ from weakref import WeakKeyDictionary
 from embank import Client, FileError, Table, _native
 from embank._save_files import file_name
 from embank._save_order import Listing, Trainer
-from embank.torch.ranks._job import families_of, longest_stride
 from embank.torch.saves._saver import Saver, seats_of
 from embank.torch.tensors._moments import record_of
 
@@ -79,8 +78,6 @@ class _Announcement:
             description,
             self._untouched,
             self._cluster,
-            families_of(tables),
-            longest_stride(tables),
         )
         name = file_name(last, f"trainer-{uuid.uuid4().hex}")
         files.publish(name, json.dumps(trainer._asdict()).encode())

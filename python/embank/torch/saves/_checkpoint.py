@@ -18,21 +18,17 @@ from embank import Client, Moment, Save, Table, _native
 from embank.torch._errors import without_held_gradients
 from embank.torch.modules._table_module import TableModule
 from embank.torch.modules._uses import uses_on_ranks
-from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position, unskipped
+from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position
 from embank.torch.prefetching._read_ahead import state_dict_of
 from embank.torch.ranks import _sharded
-from embank.torch.ranks._job import (
-    families_of,
-    is_in_step_with_others,
-    longest_stride,
-    refuse_first_rank_alone,
-)
+from embank.torch.ranks._job import is_in_step_with_others, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank, _save_lock
 from embank.torch.saves._cut import SnapshotPoint, tables_of
 from embank.torch.saves._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
 from embank.torch.saves._saver import step_named
 from embank.torch.saves._saving import Saving
+from embank.torch.saves._taking_over import record_position
 from embank.torch.state._earlier_run import refuse_on_all_ranks
 from embank.torch.state._ownership import Notes
 from embank.torch.state._state_dict import snapshot
@@ -185,14 +181,12 @@ def save(
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
         saved["uses"] = uses_on_ranks(state, banks, ranks)
-        saved["unskipped"], saved["ranks"] = unskipped(state), ranks.size
-        saved["families"] = families_of(tables_of(banks))
-        saved["stride"] = longest_stride(tables_of(banks))
+        saved["position"], saved["ranks"] = record_position(banks, state, ranks), ranks.size
         if wait:
             return ranks.on_first(lambda: writer.finish(saved, notes))
         ranks.on_all(lambda: saved.update(_copy(saved) if ranks.is_first else {}))
         if ranks.is_first:
-            writer.go_to_background(notes)
+            writer.go_to_background()
         stack.pop_all()
         return Saving(
             lambda: writer.run_in_background(saved, notes), name_of_save(url, tables), client, ranks

@@ -3,9 +3,7 @@
 from __future__ import annotations
 
 import copy
-import math
 import os
-import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -20,34 +18,31 @@ from torch import nn
 import embank
 from embank import Save, _native
 from embank._save_files import own_tables
-from embank._save_order import Entry, Listing, Trainer
+from embank._save_order import Entry, Listing
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.modules._table_module import live_modules
-from embank.torch.prefetching._prefetch import prefetches_in, skip
+from embank.torch.prefetching._prefetch import prefetches_in
 from embank.torch.prefetching._read_ahead import drop_read_ahead
 from embank.torch.ranks import _sharded
-from embank.torch.ranks._job import family_of, longest_stride, open_jobs_of, refuse_first_rank_alone
+from embank.torch.ranks._job import longest_stride, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank
 from embank.torch.saves._announcement import announce_at_first_step
 from embank.torch.saves._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch.saves._cut import between_jobs, tables_of
-from embank.torch.saves._gaps import UNCOUNTED_STEPS, take_over_gaps
 from embank.torch.saves._renamed import IF_RENAMED, refuse_other_uses, refuse_renamed, saved_uses
 from embank.torch.saves._save_folder import SaveFolder, load_dense
 from embank.torch.saves._save_writer import await_background_save
 from embank.torch.saves._saved import SAY_WHO_SKIPS, Saved
 from embank.torch.saves._saver import Saver
 from embank.torch.saves._table_checkpoint import RollBack, find_checkpoint, go_on_from
+from embank.torch.saves._taking_over import MARGIN, Restart
 from embank.torch.state import _migration
 from embank.torch.state._ownership import Notes, Ownership, on_any_rank
 from embank.torch.state._runs import cluster_of, run_at
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch.tensors._visit import Visit, visiting
-
-# An agent whose trainers have died delivers their steps in much less, unless the cluster is in trouble.
-_AGENT_PATIENCE_S = 3.0
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
 
@@ -72,7 +67,8 @@ def resume(
     If the number of ranks has changed, models and optimizers get rank 0's state, and so does any other object
     that differed between the ranks only in float tensors. A restored table keeps the ``staleness``,
     ``retention``, ``storage`` and learning rate that your script names, and gets its other settings from the
-    save.
+    save. An optimizer in ``state`` brings back its saved rates, as in PyTorch, so to change one set its
+    group's ``lr`` afterwards.
 
     PyTorch's optimizers need the parameters that they were saved with. So with ``strict=False``, make the
     dense optimizer from :func:`dense_parameters`, or leave it out of ``state``.
@@ -81,8 +77,7 @@ def resume(
     now. If any other has changed, it asks for ``trains``. An object in ``state`` may hold a frozen model on
     another cluster, such as a teacher. Its rows are checked, but not saved.
 
-    Declare a job of your own only after a roll-back. So that ``steps_ahead`` includes steps without a
-    gradient for the rows, as after an overflow, rank 0 notes those in a small file beside the save.
+    Declare a job of your own only after a roll-back.
 
     Args:
         folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. After a
@@ -95,10 +90,11 @@ def resume(
             worker of those tables, such as a survivor of the old job, gets an error.
             It takes the last save that has the tables, and the other two take the very last.
             ``"skip ahead"`` leaves the tables as they are, which is instant, and has the job go on after all
-            steps that may have reached them. A result of :func:`prefetch` in ``state`` then passes over
-            the batches of those ``steps_ahead``. Skip them in any other data yourself, or they reach the rows
-            a second time. ``"keep going"`` does the same, but counts only the steps that all hosts had
-            completed, and numbers the job's steps from the save's.
+            steps that may have reached them. Any survivor of the old job gets an error, once this program
+            has an optimizer. Other jobs on those tables go on. A result of :func:`prefetch` in ``state``
+            passes over the batches of those ``steps_ahead``. Skip them in any other data yourself, or they
+            reach the rows a second time. ``"keep going"`` does the same, but shuts nobody out, as suits an
+            evaluator or a worker that joins. It numbers the job's steps from the save's.
         trains: The names of the tables that this job trains, as for :func:`restore_tables`.
         strict: Turn it off if the model has gained or lost tables since the save. Tables then go by their
             names, those that the save lacks stay as they are, and modules load with ``strict=False``.
@@ -123,7 +119,8 @@ def resume(
             needed. The cluster is as it was.
         Conflict: Two programs have trained on from the folder's saves, and the latest may be of a job that
             was given up for dead. Or the last save with rows has been replaced by one without. Pass the
-            save that you want.
+            save that you want. An optimizer that is made after ``"skip ahead"`` raises it too, if the old job
+            has trained on meanwhile.
         ValueError: An object's state differed between the ranks, and their number has changed. Or
             ``skips`` is needed.
         FileDamaged: The dense state fails its checksums.
@@ -169,29 +166,25 @@ def resume(
         if tables == "roll back":
             resuming.roll_back(source)
         else:
-            later = ranks.on_first(source.later_trainers)
-            plain.steps_ahead = resuming.keep_going(later, skips=tables == "skip ahead")
+            plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
             ranks.on_first(lambda: source.note_going_on(resuming.client, resuming.names, plain.steps_ahead))
-        # Fewer ranks take more steps over the same data. More ranks may have smaller batches.
-        scale = max(1, saved.get("ranks", 0) / ranks.size)
-        batches = {key: math.ceil(it * scale) for key, it in saved.get("unskipped", {}).items()}
-        skip(targets, batches, dict.fromkeys(skipping, math.ceil(plain.steps_ahead * scale)))
+        resuming.restart.finish(resuming._banks(), targets, skipping)
         plain._is_skipped_unasked = skips_unasked
         run_at(resuming.client, url).last_save = number
         return plain
 
 
-def _who_skips(targets: Mapping[str, Any], given: Collection[str] | None, rolls_back: bool) -> list[str]:
-    able = prefetches_in(targets)
+def _who_skips(targets: Mapping[str, Any], given: Collection[str] | None, rolls_back: bool) -> dict[str, int]:
+    able = [*(per_step := prefetches_in(targets))]
     if given is not None and (isinstance(given, str) or not set(given) <= set(able)):
         raise ValueError(
             f"skips must list keys of state that hold a result of prefetch, {able}, not {given!r}"
         )
     if rolls_back:
-        return []
+        return {}
     if given is None and len(able) > 1:
         raise ValueError(f"state has several results of prefetch, {able}. {SAY_WHO_SKIPS}")
-    return able if given is None else [*given]
+    return per_step if given is None else {key: per_step[key] for key in given}
 
 
 def _possible_clients(targets: Mapping[str, Any]) -> list[embank.Client]:
@@ -231,11 +224,6 @@ class _Source:
                 'Resume with tables="skip ahead".'
             )
         return (self._save.number, contents) if self._save else None
-
-    def later_trainers(self) -> list[Trainer]:
-        """The programs that have resumed since the save was made, and have trained."""
-        assert self._save is not None
-        return [it for it in self._listing.trainers.values() if it.seen >= self._save.number]
 
     def note_empty_folder(self, client: embank.Client) -> None:
         announce_at_first_step(client, self._saver(client, 0), None, self._listing, None)
@@ -296,8 +284,7 @@ class _Resuming:
             for key, it in targets.items()
         }
         self._wanting_rows = list(self._copies)
-        self._counted_ahead = 0
-        """The most steps that one of the job's tables has taken since the save. Only rank 0 knows it."""
+        self.restart = Restart(saved, ranks)
 
     @property
     def client(self) -> embank.Client:
@@ -331,59 +318,55 @@ class _Resuming:
                 self.client, self.names, bool(roll_back.names), self._notes.elsewhere
             )
         )
-        self._ranks.on_first(self._take_over_gaps)
+        self.restart.roll_back(self.client, roll_back.names)
         self._finish()
 
-    def keep_going(self, later: Sequence[Trainer], *, skips: bool) -> int:
-        """Returns how many steps the rows are ahead. The ``later`` programs have trained them too."""
-        families = [*self._saved.get("families", ()), *(family for it in later for family in it.families)]
-        # The tables may have got their stride since the save, and earlier releases recorded none.
-        recorded = self._saved.get("stride", 0), *(it.stride for it in later)
-        stride = max(1, *recorded, *self._ranks.gather(longest_stride(tables_of(self._banks()))))
-        self._visit.may_be_ahead, loaded = True, self._visit.loaded
+    def keep_going(self, *, skips: bool) -> int:
+        """Returns how many steps the rows are ahead."""
+        self._visit.may_be_ahead, loaded, restart = True, self._visit.loaded, self.restart
         models = banks_in(models_in(self._targets))
-        self._ranks.on_all(lambda: self._deliver_held_steps(families), is_long=True)
-        undelivered = max(self._ranks.gather(self._steps_in_an_old_agent(families)))
-        ahead = self._steps_ahead(models, skips, stride)
+        self._ranks.on_all(self._deliver_held_steps, is_long=True)
+        counts = self._counts_ahead(models)
         self._load_all()
         # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
         inside = [
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
-        ahead = max(ahead, self._steps_ahead(inside, skips, stride))
-        ahead += undelivered if skips else 0  # Nothing says that those were ever taken.
-        ahead += (gaps := self._ranks.on_first(lambda: self._take_over_gaps(ahead - self._counted_ahead)))
-        taken = self._ranks.from_first(self._counted_ahead) + gaps
-        reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
+        counts |= self._counts_ahead(inside)
+        ownership = self._ownership()
+        own = {*ownership.own, *(self._notes.trained if self._trains is None else ())}
+        counted = [
+            counts[it]
+            for it in (own | ownership.trainable if skips and self._is_unnoted() else own)
+            if it in counts
+        ]
+        stride = max(
+            1, self._saved.get("stride", 0), *self._ranks.gather(longest_stride(tables_of(self._banks())))
+        )
+        margin = MARGIN * stride if skips and counted else 0
         with between_jobs(banks := self._banks()):
-            go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
+            go_on_from(banks, self._reference, self._url, self._notes, ownership, self._ranks)
+            names = (own | ownership.trainable).intersection(
+                on_any_rank((n for it in banks for n in it.names), self._ranks)
+            )
+            restart.go_on(banks, names, max(counted, default=0) + self._old_gaps(), margin, skips=skips)
+            ahead = max(self._ranks.gather(restart.steps_ahead))
+            for bank in banks:
+                bank.first_step += ahead if skips else 0
         for bank in banks:  # The caller has asked for the current rows, also of tables that the save lacks.
             bank.saved.of_earlier_run.difference_update(bank.names)
-            bank.steps += taken
+            bank.steps += restart.steps_taken
         self._finish()
-        return ahead
+        return restart.steps_ahead
 
-    def _deliver_held_steps(self, families: Sequence[str]) -> None:
-        """If this very process has trained since the save, its steps reach the rows too, and must count."""
+    def _is_unnoted(self) -> bool:
+        """Whether it had yet to take a step, or is of a release that did not note the tables it trained."""
+        return not (self._notes.trained and self._notes.run)
+
+    def _deliver_held_steps(self) -> None:
         for trainer in filter(None, (it.trainer for it in self._banks())):
             trainer.refuse_before_step("resume without a roll-back")
-        tables = [table for bank in self._banks() for table in bank.tables]
-        tables += [it for job in open_jobs_of(families) for it in job.tables]
-        if held := [it for it in dict.fromkeys(tables) if it.stats().updates_pending]:
-            held[0].client.flush(held)
-
-    def _steps_in_an_old_agent(self, families: Sequence[str]) -> int:
-        """The most steps that a crashed job's agent may yet deliver.
-
-        That agent is not shut out, since its job may be alive.
-        """
-        tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
-        others = set(families).difference(map(family_of, open_jobs_of(families)))
-        while any(map(_native.agent_may_hold_steps, others)):
-            if time.monotonic() > deadline:
-                return max(it.info.staleness.write_bound for it in tables) + UNCOUNTED_STEPS
-            time.sleep(0.05)
-        return 0
+        self.restart.deliver(self._banks())
 
     def _is_of_another_log(self) -> bool:
         """Whether the save was made on a copy of this cluster that has gone its own way."""
@@ -392,9 +375,10 @@ class _Resuming:
         found = self._banks()[0].client._transfers(False).marks([position for position, _ in saved])
         return any(now not in (None, then) for (_, now), (_, then) in zip(found, saved, strict=True))
 
-    def _take_over_gaps(self, skipped: int = 0) -> int:
-        token = self._saved.get("token")
-        return take_over_gaps(self.client, self._notes, self._url, token, skipped) if token else 0
+    def _old_gaps(self) -> int:
+        if "position" in self._saved or not (token := self._saved.get("token")):
+            return 0
+        return self._ranks.on_first(lambda: SaveFolder(self._url).read_gaps(token, self._notes.elsewhere))
 
     def _ownership(self) -> Ownership:
         return Ownership.find(self._notes, self._banks(), self._trains, self._ranks)
@@ -488,30 +472,28 @@ class _Resuming:
                 f"Bring its rows back first. To take them as they are, {_ACCEPT}"
             )
 
-    def _steps_ahead(self, banks: Sequence[Bank], skips: bool, stride: int) -> int:
-        """Raises unless these tables are at the save, or have only been trained since."""
+    def _counts_ahead(self, banks: Sequence[Bank]) -> dict[str, int]:
+        """The steps that each of these tables has counted since the save, if it has been trained since.
+
+        Raises unless they are at the save, or have only been trained since.
+        """
         client, saved = self._banks()[0].client, self._notes.moments
         own = {*self._ownership().own, *(self._notes.trained if self._trains is None else ())}
         names = on_any_rank((name for it in banks for name in it.names), self._ranks)
         names = [it for it in names if self._trains is None or it in own]
         if saved and not self._visit.is_strict:
             names = [it for it in names if it in saved]
-        # It had yet to take a step, or is of a release that did not note the tables which it began to train.
-        if skips and self._trains is None and not (self._notes.trained and self._notes.run):
-            trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
-            own.update(on_any_rank(trainable, self._ranks))
 
-        def compare() -> int:
-            ahead, has_forked = 0, cache(self._is_of_another_log)
+        def compare() -> dict[str, int]:
+            ahead, has_forked = {}, cache(self._is_of_another_log)
             for name, now in zip(names, client.moments(names) if names else (), strict=True):
                 then = embank.Moment.parse(saved[name]) if name in saved else None
                 is_trained_on_in_place = then and now != then and now._branch == then._branch
                 if then and now.follows(then) and not (is_trained_on_in_place and has_forked()):
-                    was_trained = (now.steps, now.updates) != (then.steps, then.updates)
-                    uncounted = UNCOUNTED_STEPS * stride if skips and was_trained else 0
-                    if name in own:
-                        self._counted_ahead = max(self._counted_ahead, now.steps - then.steps)
-                        ahead = max(ahead, now.steps - then.steps + uncounted)
+                    # The gradients that were held at the save are of steps that it has counted.
+                    is_held = self.restart.is_told and now.steps <= self._notes.steps[name]
+                    if (now.steps, now.updates) != (then.steps, then.updates) and not is_held:
+                        ahead[name] = max(now.steps - then.steps, 0)
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:

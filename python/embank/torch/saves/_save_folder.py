@@ -254,18 +254,11 @@ class SaveFolder:
                     raise
 
     def read_gaps(self, token: str, elsewhere: int | None) -> int:
-        """See ``_gaps``. Steps on another cluster than the save's count only there."""
+        """The steps without a gradient that 0.5 has noted. Those on another cluster count only there."""
         bounds = [it for cluster in {None, elsewhere} for it in self._gaps(token, cluster)]
         with suppress(embank.FileMissing):
             bounds.append(json.loads(self._files.read("gaps.json")).get(token, 0))  # Of format 7.
         return max(bounds, default=0)
-
-    def write_gaps(self, token: str, elsewhere: int | None, bound: int) -> None:
-        if self._files.names():  # Or the saves have been deleted.
-            earlier = self._gaps(token, elsewhere)
-            self._files.publish(f"{_gaps_of(token, elsewhere)}{bound}", b"")
-            for name in (name for it, name in earlier.items() if it < bound):
-                self._files.remove(name)
 
     def _gaps(self, token: str, elsewhere: int | None) -> dict[int, str]:
         names, start = self._files.names(), _gaps_of(token, elsewhere)

@@ -22,7 +22,7 @@ from embank._save_order import Entry, Listing, is_colleagues
 from embank._saves import describe
 from embank.torch._errors import setting
 from embank.torch.ranks import _progress
-from embank.torch.saves import _gaps, _save_lock
+from embank.torch.saves import _save_lock
 from embank.torch.saves._cut import SnapshotPoint
 from embank.torch.saves._save_folder import SaveFolder, load_dense, with_checksums
 from embank.torch.saves._saver import Saver, refuse_earlier_epoch
@@ -112,17 +112,13 @@ class SaveWriter:
         }
         if self._put_in_force(dense, manifest):
             self._tidy_up()
-        if _IN_BACKGROUND.get((self._url, self._has_rows)) is not self:
-            _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
-        _gaps.forget_earlier_saves(self._client, self._url, self._token)
         for has_rows in False, self._has_rows:
             self._client._background.make_good(name_of_save(self._url, has_rows))
         return describe(self._url, self._number, manifest)
 
-    def go_to_background(self, notes: Notes) -> None:
+    def go_to_background(self) -> None:
         _IN_BACKGROUND[self._url, self._has_rows] = self
         run_at(self._client, self._url).is_being_saved = True
-        _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
 
     def run_in_background(self, saved: dict[str, Any], notes: Notes) -> Save:
         def count() -> None:

@@ -18,9 +18,9 @@ class Saved(dict[str, Any]):
 
     Attributes:
         steps_ahead: How many steps the rows have taken since the save. They have seen
-            those steps' labels, so skip that much data. After a roll-back it is 0. A result of ``prefetch``
-            in the state skips by itself, so reading this then raises ``ValueError``, unless ``resume`` was
-            given ``skips``.
+            those steps' labels, so skip that much data. After a roll-back it is 0. Ranks that run freely each
+            get their own. A result of ``prefetch`` in the state skips by itself, so reading this then raises
+            ``ValueError``, unless ``resume`` was given ``skips``.
         by_rank: For each key whose plain values differed, those of all the ranks that saved.
     """
 

@@ -51,8 +51,8 @@ class Trainer:
     """Whether the ranks have voted for a step that this one has yet to push."""
     _is_vote_outdated = False
 
-    uncounted_steps = 0
-    """How many steps since the last push no table's moment counts, as after an overflow: see ``_gaps``."""
+    skipped_steps = 0
+    """How many steps a ``GradScaler`` has left out since the last push."""
     scalers_verdict: torch.Tensor | None = None
     """Whether a ``GradScaler`` has found an overflow, if it has looked since the last push."""
 
@@ -157,7 +157,7 @@ class Trainer:
         """After an overflow the scaler does not call ``step()``, which shows only when it looks again."""
         earlier, self.scalers_verdict = self.scalers_verdict, found_inf
         if earlier is not None and earlier is not found_inf and earlier:
-            self.uncounted_steps += 1
+            self.skipped_steps += 1
 
     def needs_vote(self) -> bool:
         """FSDP2 reduces nothing that could tell the other ranks of a NaN in this one's rows."""

@@ -25,6 +25,7 @@ from embank.torch.ranks._join import EmptySteps
 from embank.torch.ranks._members import Members, end_jobs_with_members
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.ranks._sharded import refuse_unsupported
+from embank.torch.saves._taking_over import take_over
 from embank.torch.state._healing import leave_tables_out
 from embank.torch.state._loading import add_load_hooks
 from embank.torch.tensors._bank import Bank
@@ -183,6 +184,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._failed: FailedStep | None = None
         self._membership: Membership | None = None
         self._trainer.is_synchronous = synchronous
+        unfrozen = {name for it in self._banks if it.weight().requires_grad for name in it.names}
+        take_over(self._pusher.client, unfrozen, shuts_out=members is None)
         end_jobs_with_members(self.tables)
         if members is not None:
             self._follow_members(members, model, host_timeout)
@@ -258,7 +261,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "with `members` a step takes no closure, since it is committed before it is taken"
             )
         if members and not members.commits():
-            self._trainer.uncounted_steps += 1
+            self._pusher.count_step()
             return None
         try:
             result = self._step_with_hooks(closure) if closure else self._step_with_hooks()

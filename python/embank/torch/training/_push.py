@@ -17,8 +17,11 @@ from embank.torch import _device
 from embank.torch._errors import WeightError
 from embank.torch._tracing import profiled
 from embank.torch.modules._table_module import TableModule, identity
+from embank.torch.prefetching._tally import Program
 from embank.torch.ranks._fsdp import is_fsdp_in_use
-from embank.torch.saves import _gaps
+from embank.torch.saves._announcement import announce_step
+from embank.torch.saves._saver import count_step
+from embank.torch.saves._taking_over import slot_of
 from embank.torch.state._runs import Claims
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import (
@@ -67,7 +70,7 @@ class Pusher:
         """The client of the tables that are trained."""
         self.has_pushed = False
         self._claims = Claims(banks)
-        self._term: int | None = None
+        self.names = frozenset(it.name for it in self.tables)
         self._latest: list[ref[Sparse]] = []
         self._trained_clients = set[Client]()
         self._every_row: dict[tuple[Bank, int | None], Packed] = {}
@@ -161,7 +164,7 @@ class Pusher:
         if self._trainer.needs_vote() and not self._trainer.has_agreed:
             self._trainer.has_agreed = self._trainer.all_agree(self.is_sound(pending))
             if not self._trainer.has_agreed:
-                self._count_step([])
+                self.count_step()
                 raise ValueError(UNSOUND)
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
         stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
@@ -184,7 +187,6 @@ class Pusher:
                 raise refusal from error
             raise
         if is_void:
-            self._count_step([])
             for source in filter(None, (it() for it in self._latest)):
                 source.stage = Stage.FRESH
         return is_void
@@ -205,7 +207,7 @@ class Pusher:
         signals = [] if self._trainer.in_backward else signals_of(sources)
         arrays, largest, largest_of_all = self._in_host_memory(merged, signals)
         if not largest_of_all <= self._limit():
-            self._count_step([])
+            self.count_step()
             raise ValueError(UNSOUND)
         objection = None
         if self._trainer.may_object:
@@ -216,7 +218,7 @@ class Pusher:
 
         self.before_push([it.bank for it in sources if it.has_rows])
         self._claims.before_push(merged)
-        self._count_step(merged)
+        self.count_step()
         if not is_tentative:  # Otherwise the rest of the backward pass may yet repeat a lookup.
             self._forget_calls()
         updates = [
@@ -246,28 +248,23 @@ class Pusher:
             # A signal handler may raise after they were taken.
             if receipts or (job and job._native.handovers() != handovers):
                 self._note_push(stages, is_tentative)
-            else:
-                self._count_step([])
             is_of_job = "the same rate" in str(error) or "the same gradients" in str(error)
             if type(error) is ValueError and self._trainer.exchange and is_of_job:
                 # A loop that skips NaNs would skip on this rank alone.
                 raise WeightError(str(error)) from None
             raise
 
-    def _count_step(self, sources: list[Sparse]) -> None:
-        if (members := self._trainer.members) and members.job.term != self._term:
-            self._trainer.uncounted_steps += 0 if self._term is None else _gaps.UNCOUNTED_STEPS
-            self._term = members.job.term
-        if members or self._trainer.membership:
-            _gaps.claim_gaps(self.client, self._unfrozen_names)
-        for _ in range(self._trainer.uncounted_steps):
-            _gaps.note_step(self, self.client, self.tables, ())
-        self._trainer.uncounted_steps, self._trainer.scalers_verdict = 0, None
-        stepped = (np.extract(it.terms[0][0].sizes(), self._places[it.bank]) for it in sources)
-        _gaps.note_step(self, self.client, self.tables, stepped)
-
-    def _unfrozen_names(self) -> list[str]:
-        return [name for it in self._banks if it.weight().requires_grad for name in it.names]
+    def count_step(self) -> None:
+        """Call it before the step is handed over, and also for one that fails or is left out."""
+        trainer, client, program = self._trainer, self.client, Program.of(self.client)
+        is_unfenced = bool(program.tallies and not trainer.membership and self.job_on(client))
+        seat = slot_of(trainer.ranks, trainer.is_synchronous), is_unfenced
+        for _ in range(1 + trainer.skipped_steps):
+            program.count_step(self.names, trainer.ranks.size, seat)
+            count_step(client)
+        trainer.skipped_steps, trainer.scalers_verdict = 0, None
+        program.tell(client)
+        announce_step(client, self.tables)
 
     def _in_host_memory(
         self, sources: list[Sparse], signals: list[Any]

@@ -32,7 +32,11 @@ impl Claims {
 }
 
 /// Takes up the claims that have changed with a `step`. What is held was accepted under the old ones, and goes as such.
+/// It also takes up the step's positions.
 pub(super) fn begin_step(lane: &mut Common, shard: &mut Shard, step: &JointStep) {
+    if !step.positions.is_empty() {
+        shard.positions = step.positions.clone();
+    }
     if step.claims.is_empty() {
         return;
     }

@@ -61,6 +61,8 @@ pub(crate) struct Shard {
     pub stream: Stream<Destination>,
     pub news: News,
     pub claims: Claims,
+    /// Those of the latest step that it has begun, which every push of gradients carries.
+    pub positions: embank_wire::Positions,
     pub watermark: Watermark,
 
     pub share: Share,
@@ -129,6 +131,7 @@ impl Shard {
             stream: Stream::new(),
             news: News::new(),
             claims: Claims::default(),
+            positions: Default::default(),
             watermark: Watermark::default(),
             share: Share::new(config.cache.row_budget() / u64::from(config.shards)),
             joints: Joints::default(),

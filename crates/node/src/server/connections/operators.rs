@@ -89,8 +89,11 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             }
             ServerCall::Draw { cluster, history, tables } => draw(server, cluster, history, tables).await,
             ServerCall::Marks { cluster, shards } => Ok(marks(server, cluster, shards).await),
-            ServerCall::CountSteps { cluster, shard, tables, steps } => {
-                log(server, cluster, shard, LogEntry::CountSteps { tables, steps }).await
+            ServerCall::Supersede { cluster, shard, tables, run, attempt } => {
+                log(server, cluster, shard, LogEntry::Supersede { tables, run, attempt }).await
+            }
+            ServerCall::Run { cluster, shard, tables, run: id } => {
+                run(server, cluster, shard, &tables, id).await
             }
             ServerCall::Fence { cluster, shard, fence } => {
                 log(server, cluster, shard, LogEntry::Fence(fence)).await
@@ -122,6 +125,20 @@ async fn table_stats(
         tables.iter().map(|&table| shard.table_stats(table).ok_or(missing(table))).collect::<Result<_, _>>()
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn run(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    tables: &[TableId],
+    id: embank_wire::RunId,
+) -> Result<ServerAnswer, Refusal> {
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
+    let found = hosted.drive(|replica, _| replica.shard().ok_or(Refusal::NotPrimary)?.run(tables, id));
+    let (run, may_be_forgotten) = found.ok_or(Refusal::NotPrimary)??;
+    Ok(ServerAnswer::Run(run, may_be_forgotten))
 }
 
 async fn footprints(
