@@ -86,7 +86,8 @@ class Days:
         # `done` has each `Finished` day by its name, as JSON, which `prefetch` copies quickly.
         # `deals` has, for each number of ranks that the day has had, that and the samples that each took.
         self.place: dict[str, Any] = {"done": "{}", "day": None, "stamp": [], "batch": 0, "deals": []}
-        self.place |= {"samples": None, "has_new_ids": True}
+        # `lost` has the steps that are yet to be passed over, each time with their ranks and batch.
+        self.place |= {"samples": None, "has_new_ids": True, "lost": []}
         self._batches: Iterator[clicks.Clicks] = iter(())
 
     def state_dict(self) -> dict[str, Any]:
@@ -94,19 +95,18 @@ class Days:
         return self.place
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.place, self._batches = {"samples": None, "has_new_ids": False} | state, iter(())
+        self.place, self._batches = {"samples": None, "has_new_ids": False, "lost": []} | state, iter(())
 
     def __iter__(self) -> Iterator[clicks.Clicks]:
         return self._batches
 
-    def pass_over(self, steps: int) -> None:
-        """Leaves out what a crashed job may have had since it saved this place, with its ranks and batches.
+    def pass_over(self, steps: int, ranks: int) -> None:
+        """Leaves out the steps that a crashed job of so many ranks has taken since it saved this place.
 
-        Such a job must save after each `open_next`. So these steps were all of the day that is open.
+        Such a job saves after each `open_next`, so they go beyond the open day only if later saves were lost.
         """
-        if self.place["day"]:
-            *earlier, (ranks, taken) = self.place["deals"]
-            self.place["deals"] = [*earlier, (ranks, taken + steps * self.place["batch"])]
+        if steps:
+            self.place["lost"] = [*self.place["lost"], (steps, ranks, self.place["batch"] or self.size)]
 
     def open_next(self, may_wait: Callable[[], bool] | None = None) -> bool:
         """Opens the unfinished day, or else the first that is new. Returns whether there was one."""
@@ -146,13 +146,15 @@ class Days:
                 self._finish(name, finished)
                 return False
 
-        deals = self.place["deals"] if name == self.place["day"] else []
-        *earlier, (_, taken) = deals if deals and deals[-1][0] == ranks else [*deals, (ranks, 0)]
-        self.place |= {"day": name, "stamp": stamp, "batch": self.size, "deals": [*earlier, (ranks, taken)]}
-        left = [range(sum(counts))]
-        for their_ranks, theirs in earlier:
-            left = [it for share in _deal(left, their_ranks) for it in _part(share, theirs, sys.maxsize)]
-        shares = _deal(left, ranks)
+        deals, lost = self.place["deals"] if name == self.place["day"] else [], []
+        for steps, their_ranks, size in self.place["lost"]:
+            earlier, taken, shares = _deal_anew(deals, their_ranks, sum(counts))
+            here = min(steps, len(range(taken, max(sum(map(len, it)) for it in shares), size)))
+            deals = [*earlier, (their_ranks, taken + here * size)]
+            lost += [(steps - here, their_ranks, size)] if steps > here else []
+        earlier, taken, shares = _deal_anew(deals, ranks, sum(counts))
+        self.place |= {"day": name, "stamp": stamp, "batch": self.size, "lost": lost}
+        self.place["deals"] = [*earlier, (ranks, taken)]
         own = _chunks(pieces, counts, _part(shares[self.rank], taken, sys.maxsize))
         batches, first = chain(clicks.batches(own, self.size), repeat(clicks.NO_CLICKS)), []
         # Reaching its place in a gzipped file takes one rank longer than another, and the job must not wait.
@@ -199,8 +201,8 @@ class Days:
                 raise _is_another(day.path)
             done[day.name] = done[day.name]._replace(stamp=stamp, path=str(day.path), changed=day.changed)
             self.place["done"] = json.dumps(done)
-        if not found or found[0].name != self.place["day"]:
-            self.place["day"] = None
+        if self.place["day"] and not (found and found[0].name == self.place["day"]):
+            self.place |= {"day": None, "lost": []}
         return found  # type: ignore[no-any-return]
 
     def _find_next(self) -> tuple[list[Day], tuple[Day, list[criteo.Piece]] | None]:
@@ -345,6 +347,15 @@ def _deal(stretches: Sequence[range], ranks: int) -> list[list[range]]:
         at = bisect(starts, first) - 1
         shares.append(_part(stretches[at : bisect(starts, end)], first - starts[at], end - starts[at]))
     return shares
+
+
+def _deal_anew(deals: list[Any], ranks: int, samples: int) -> tuple[list[Any], int, list[list[range]]]:
+    """The deals before that of so many `ranks`, what each of those has taken, and their shares."""
+    *earlier, (_, taken) = deals if deals and deals[-1][0] == ranks else [*deals, (ranks, 0)]
+    left = [range(samples)]
+    for their_ranks, theirs in earlier:
+        left = [it for share in _deal(left, their_ranks) for it in _part(share, theirs, sys.maxsize)]
+    return earlier, taken, _deal(left, ranks)
 
 
 def _chunks(

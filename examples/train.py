@@ -52,6 +52,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--data", type=Path, nargs="+", help="days of Criteo's TSV, CSV or Parquet, or folders of days")
     # Off by default, since the job then never ends by itself. Journal: journal/design/daily-training.md.
     add("--follow", action="store_true", help="wait for new days in those folders")
+    add("--accept-trained-rows", action="store_true", help="begin a job on a table that has been trained")
     add("--accept-new-ids", action="store_true", help="go on with a job of 0.5, though some ids' rows move")
     add("--publish", metavar="URL", help="add a version there after each day, and at the end")
     add("--publish-every", type=int, metavar="STEPS", help="and in between")
@@ -138,7 +139,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         inputs = {embedding: lambda batch: batch.ids}
         if days:  # Its place goes into every save.
             state["days"] = embank.torch.prefetch(days, inputs, depth=options.prefetch)
-        step = resume(options, state)
+        step = resume(options, state, table)
         for optimizer, lr in (dense, options.dense_lr), (sparse, options.lr):  # A save has its own rates.
             for group in optimizer.param_groups:
                 group["lr"] = lr
@@ -273,7 +274,7 @@ def save(options: argparse.Namespace, state: dict[str, Any], step: int, tables: 
         embank.torch.save(options.checkpoints, state | place, tables=tables, tables_url=options.tables_url)
 
 
-def resume(options: argparse.Namespace, state: dict[str, Any]) -> int:
+def resume(options: argparse.Namespace, state: dict[str, Any], table: embank.Table) -> int:
     """Returns the number of steps that are done already."""
     if not options.checkpoints:
         return 0
@@ -282,13 +283,19 @@ def resume(options: argparse.Namespace, state: dict[str, Any]) -> int:
         options.checkpoints, state, tables=options.on_restart, trains=[options.table], skips=[]
     )
     if saved is None:
+        if (steps := table.client.moments([table.name])[0].steps) and not options.accept_trained_rows:
+            sys.exit(
+                f"error: {options.checkpoints} holds no save, but the table {table.name!r} has taken "
+                f"{steps} steps. If the job has run before, give it that folder again. Otherwise name "
+                "another --table, or pass --accept-trained-rows to train new dense weights on those rows"
+            )
         save(options, state, 0)  # So that a crash before the first save can be rolled back too.
         return 0
     # Rows that were not rolled back have seen the labels of the steps since the save. Training on those
     # again would teach the dense model to trust the rows too much.
     step, ranks = saved["step"] + saved.steps_ahead, saved.get("ranks", dist.get_world_size())
     if "days" in state:
-        state["days"].pass_over(saved.steps_ahead)
+        state["days"].pass_over(saved.steps_ahead, ranks)
     if saved.steps_ahead or (ranks != dist.get_world_size() and options.on_restart != "roll back"):
         has_skipped_a_save = step // options.save_every > saved["step"] // options.save_every
         save(options, state, step, tables=has_skipped_a_save)  # The next restart counts from here.

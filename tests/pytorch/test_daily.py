@@ -138,3 +138,14 @@ def test_skipping_ahead_with_other_ranks_and_batches_shows_no_sample_twice(tmp_p
     halves = counts[:400].reshape(2, 200)
     assert counts.max() == 1
     assert counts[400:].all() and halves[:, -50:].all()
+
+
+def test_a_job_that_has_lost_its_saves_does_not_begin_again_on_its_rows(tmp_path):
+    write(tmp_path / "1.tsv", map(sample, range(20)))
+    with embank.local() as client:
+        arguments = [client.address, "--device", "cpu", "--data", tmp_path / "1.tsv", "--checkpoints"]
+        assert run("train.py", *arguments, tmp_path / "run").returncode == 0
+        trained, again = client.moments(["clicks"]), run("train.py", *arguments, tmp_path / "empty")
+        assert again.returncode != 0 and "holds no save" in again.stderr
+        assert client.moments(["clicks"]) == trained
+        assert run("train.py", *arguments, tmp_path / "empty", "--accept-trained-rows").returncode == 0

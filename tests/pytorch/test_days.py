@@ -135,12 +135,12 @@ def test_so_is_one_that_grows_while_it_is_read_and_an_empty_folder(tmp_path):
 
 
 @pytest.mark.parametrize("then", [(1, 5), (2, 3), (3, 5), (5, 2)])
-@pytest.mark.parametrize("lost", [2, 50])
-def test_lost_steps_are_passed_over_as_they_were_dealt_and_only_in_their_day(folder, then, lost):
+@pytest.mark.parametrize("lost", [2, 6, 11, 50])
+def test_lost_steps_are_passed_over_as_they_were_dealt_also_in_later_days(folder, then, lost):
     before, place = run(folder, 2, 5, steps=1)
     (days := Days([folder], then[1])).load_state_dict(place)
-    crashed, _ = run(folder, 2, 5, place, min(lost, 6))  # A job saves at the end of each day.
-    days.pass_over(lost)
+    crashed, _ = run(folder, 2, 5, place, lost)
+    days.pass_over(lost, 2)
     assert sorted(flat(before + crashed + run(folder, *then, days.state_dict())[0])) == [*range(230)]
 
 
