@@ -821,7 +821,7 @@ class Client:
                         self._address, token=self._token, command=_command(), **self._options
                     )
                     connection = self._connection = Connection(
-                        native, self, self._harms, self._background, self._on_close
+                        native, self, self._harms, self._background, self._on_close, self._options["timeout"]
                     )
                     if self._closed:  # By another thread, which found nothing to close.
                         self._close(None)

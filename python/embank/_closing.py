@@ -14,7 +14,9 @@ from typing import Any, TextIO
 
 from embank import _native
 from embank._background import Background
+from embank._errors import Unavailable
 from embank._harms import Harms
+from embank._special_ids import SpecialIds
 from embank._step import OpenStep, close_and_report
 
 # Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
@@ -44,7 +46,9 @@ class Connection:
         harms: Harms,
         background: Background,
         on_close: Callable[[], None] | None,
+        timeout: float,
     ) -> None:
+        self.special_ids, self._timeout = SpecialIds(native), timeout
         self.native, self.harms, self._background = native, harms, background
         self.open_steps: list[OpenStep] = []
         self._on_close = on_close
@@ -86,6 +90,8 @@ class Connection:
                 close_and_report(
                     lambda: self._close_native(cause is not None, timeout), self.open_steps, cause
                 )
+                with suppress(*((Unavailable,) if cause else ())):  # That job has failed as it is.
+                    self.special_ids.finish(0 if cause else self._timeout)
             finally:
                 with self._closing:
                     if self.native.is_closed() and not (self._is_closing or self._is_released):

@@ -316,7 +316,7 @@ class Table:
         """A table that others than TorchRec train has no `num_embeddings`, or readers would hide its rows."""
         padding, end = (opened := self._open()).special_ids()
         if end is not None and self.name not in self._client._num_embeddings:
-            self._client._connect().set_special_ids([(opened.identity()[0], padding, None)])
+            self._client._connected().special_ids.declare({opened.identity()[0]: (padding, None)})
         self._takes_any_id = opened
 
     def _open(self) -> _native.Table:

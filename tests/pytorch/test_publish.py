@@ -3,6 +3,7 @@
 import gc
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
 import numpy as np
@@ -273,6 +274,26 @@ def test_a_padded_model_starts_while_no_coordinator_answers(tmp_path):
             return not Reader(url).lookup([0]).any()
 
         wait_until(is_padded, "the cluster knows the padding")
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_padding_that_was_declared_in_an_outage_is_stored_or_closing_raises(tmp_path, comes_back):
+    with Cluster(tmp_path / "cluster") as cluster:
+        client = embank.connect(cluster.address, timeout=60 if comes_back else 4)
+        model = embank.torch.Embedding(client.table("ads", 4), padding_idx=0)
+        cluster.coordinators[0].kill()
+        embank.torch.Optimizer(model)
+        if not comes_back:
+            with pytest.raises(embank.Unavailable, match="has stored the padding_idx"):
+                client.close()
+            return client.close()
+        with ThreadPoolExecutor() as pool:
+            closing = pool.submit(client.close)
+            assert not wait([closing], timeout=1).done
+            cluster.coordinators[0].start()
+            closing.result()
+        cluster.run("export", "ads", tmp_path / "export")
+        assert not Reader(tmp_path / "export").lookup([0]).any()
 
 
 @pytest.mark.parametrize("starts_frozen", [False, True])

@@ -280,3 +280,48 @@ def test_evaluation_changes_no_bit_on_the_training_loader_or_between_epochs(clie
         2, train_for_two_epochs_with_each_evaluation, client.table("unused", 1), tmp_path
     ):
         assert [it for it, rows in results.items() if rows != results[it[0], "evaluate_nothing"]] == []
+
+
+class Sessions(nn.Module):
+    """The order in which its table's three gradients are added up shows in the bits."""
+
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(0)
+        self.users, self.items = nn.Embedding(ROWS, 8), nn.Embedding(ROWS, 8)
+
+    def forward(self, ids):
+        state = self.users(ids[:, 0]) + self.items(ids[:, 0])
+        return (state * self.items(ids[:, 1])).sum(1) - (state * self.items(ids[:, 2])).sum(1)
+
+
+@pytest.mark.parametrize("storage", ["f32", "int16"])
+@pytest.mark.parametrize("inputs", ["guessed", "given", "not prefetched"])
+def test_one_process_rolls_back_to_the_same_bits(client, tmp_path, storage, inputs):
+    all_ids = (torch.rand(20, 256, 3, generator=torch.Generator().manual_seed(0)) ** 4 * ROWS).long()
+
+    def train(model, state, first):
+        given = {model.users: lambda it: it[:, 0], model.items: lambda it: it[:, 0]}
+        loader = list(all_ids[first:])
+        if inputs != "not prefetched":
+            loader = embank.torch.prefetch(loader, model if inputs == "guessed" else given)
+        for step, ids in enumerate(loader, first + 1):
+            state["optimizer"].zero_grad()
+            model(ids).sigmoid().mean().backward()
+            state["optimizer"].step()
+            if step == 10:
+                embank.torch.save(tmp_path, state)
+        state["optimizer"].drain()
+        return model.items.weight.detach().clone()
+
+    results, cache = [], embank.CacheConfig(flush_interval=600, max_read_delay=600)
+    for first in 0, 10:
+        with embank.connect(client.address, cache=cache) as own:
+            model = embank.torch.convert(
+                Sessions(), own, optimizer=embank.Adagrad(0.5), storage=storage, if_exists="keep"
+            )
+            state = {"model": model, "optimizer": embank.torch.Optimizer(model)}
+            for _ in range(2 if first else 1):  # Also in a process that has trained already.
+                embank.torch.resume(tmp_path, state, tables="roll back")
+                results.append(train(model, state, first))
+    assert torch.equal(results[0], results[1]) and torch.equal(results[0], results[2])

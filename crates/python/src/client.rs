@@ -279,26 +279,18 @@ impl Client {
         })
     }
 
-    /// Each table is given by its id. Training needs no coordinator, so in an outage this goes on in the background.
+    /// Each table is given by its id. It waits only briefly for a coordinator, and `_special_ids.py` tries again.
     fn set_special_ids(&self, py: Python<'_>, tables: Vec<(u32, Option<u64>, Option<u64>)>) -> PyResult<()> {
         const PER_CALL: usize = 1024;
         const PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
         let control = self.0.get()?.control();
-        let (owner, (done, outcome)) = (std::sync::Arc::downgrade(control), std::sync::mpsc::channel());
         detached(py, move || {
-            let control = control.with_timeout(PATIENCE)?.interrupted_by(|| false)?;
-            let set = move |some: &[(u32, Option<u64>, Option<u64>)]| loop {
+            let control = control.with_timeout(PATIENCE)?;
+            tables.chunks(PER_CALL).try_for_each(|some| {
                 let tables =
                     some.iter().map(|&(id, padding, end)| (embank_rows::TableId(id), padding, end)).collect();
-                match control.call(embank_wire::control::Call::SetSpecialIds { tables }) {
-                    Err(embank_wire::Error::Unavailable(_)) if owner.strong_count() > 0 => {
-                        std::thread::sleep(PATIENCE)
-                    }
-                    outcome => return outcome.map(drop),
-                }
-            };
-            std::thread::spawn(move || drop(done.send(tables.chunks(PER_CALL).try_for_each(set))));
-            outcome.recv_timeout(PATIENCE).unwrap_or(Ok(()))
+                control.call(embank_wire::control::Call::SetSpecialIds { tables }).map(drop)
+            })
         })
     }
 

@@ -66,6 +66,18 @@ def replace_current_rows() -> Iterator[None]:
         yield
 
 
+@contextmanager
+def discarding_updates() -> Iterator[list[Exception]]:
+    """For a call that replaces rows. The losses in the list matter only if it fails, and are raised then."""
+    losses: list[Exception] = []
+    try:
+        yield losses
+    except Exception as failure:
+        if losses:
+            raise losses[0] from failure
+        raise
+
+
 def without_held_gradients() -> AbstractContextManager[bool]:
     """For ``save(drain=False)``: the copies that it makes may lack the gradients that hosts still hold."""
     return setting(_IS_UNDRAINED, True)

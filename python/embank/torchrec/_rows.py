@@ -176,7 +176,12 @@ class Rows(nn.Module):
         The rows get their ``optimizer_state`` back if the script calls the fused optimizer's
         ``load_state_dict``. If it trains on without that, it must say here whether it wants that state.
         """
-        self._steps.abandon()
+        with self._steps.abandoning():
+            return self._restore(folder, optimizer_state, options)
+
+    def _restore(
+        self, folder: str | os.PathLike[str], optimizer_state: bool | None, options: dict[str, Any]
+    ) -> embank.torch.Saved | None:
         self._entries.imported.clear()
         self._restored = self._entries.importable = None
         if not self._remotes:
@@ -194,7 +199,8 @@ class Rows(nn.Module):
             return saved
 
         url, wanted = _inside(folder), set(self._entries.awaited.values()) - {UNKNOWN}
-        beside, named = _saves.look_into(folder, self._by_key()) or (None, ())
+        found = self._steps.ranks.on_all(lambda: _saves.look_into(folder, self._by_key()))
+        beside, named = found or (None, ())
         if (
             not wanted and options["tables"] != "roll back"
         ):  # The steps cannot be counted again after the load.
@@ -225,8 +231,7 @@ class Rows(nn.Module):
 
         Load that model's dense weights inside ``with embank.torch.accept_current_rows():``.
         """
-        self._steps.abandon()
-        with self._steps.ranks.in_step():
+        with self._steps.abandoning(), self._steps.ranks.in_step():
             start = WarmStart(self, "rows", skip, resized, self._steps.ranks)
             start.copy_rows(_inside(folder), optimizer_state, self._maker.init)
         self._restored = self._entries.importable = None

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import io
 import warnings
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -15,6 +16,8 @@ from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._save_folder import SaveFolder, load_dense
 from embank.torch.tensors._moments import record_of
 from embank.torchrec._moving import Checkpoint
+
+_NOT_OURS_TO_READ = FileNotFoundError, NotADirectoryError, IsADirectoryError, io.UnsupportedOperation
 
 
 def naming(url: str, moments: set[str]) -> Save | None:
@@ -32,7 +35,9 @@ def look_into(place: Any, keys: Iterable[str]) -> tuple[Checkpoint, set[str | No
     try:
         checkpoint = Checkpoint(place, Ranks(None), None, None)
         return checkpoint, set(map(checkpoint.moment_of, keys))
-    except Exception:  # It may be of any kind, or missing. The script's own load reports what is wrong.
+    except Exception as error:  # It may be of any kind, or missing. The script's own load reports that.
+        if isinstance(error, OSError) and not isinstance(error, _NOT_OURS_TO_READ):
+            raise  # That load may well succeed, and must not go unchecked.
         return None
 
 

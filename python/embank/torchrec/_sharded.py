@@ -124,7 +124,7 @@ class Remote:
     def _announce(self, parsed: Parsed, steps_ahead: int) -> None:
         """A job that goes on from a save has no batch announced, and one that resumes must read alike."""
         job = self._rows.job
-        if not (job and job.hosts > 1 and job._drained_at == job.next_step):
+        if not (job and job._drained_at == job.next_step):
             self.tables.prefetch(parsed, steps_ahead)
 
     def _lay_out(self, their_keys: list[str]) -> tuple[list[list[int]], list[tuple[int, int]]]:

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager
 from typing import Any
 
 from torch import nn
@@ -13,6 +13,7 @@ from torchrec.distributed import comm_ops
 from torchrec.optim.fused import FusedOptimizer
 
 import embank.torch
+from embank.torch._errors import discarding_updates
 from embank.torch._tracing import backward_pass
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._table_checkpoint import banks_of
@@ -90,14 +91,19 @@ class Steps:
         self._failure.set_exception(error)
         banks_of(self._tables)[0].client._background.add(self._failure, "the last backward pass")
 
-    def abandon(self) -> None:
-        """For rows that are about to be replaced."""
-        with suppress(embank.Error, ValueError):
-            self.finish()
-        self._unfinished = None
-        if self.optimizer and self.optimizer._early:
-            self.optimizer._early.forget()
-            self.optimizer.zero_grad()
+    @contextmanager
+    def abandoning(self) -> Iterator[None]:
+        """Around a call that replaces the rows. If that fails, it matters that the last pass has."""
+        with discarding_updates() as losses:
+            try:
+                self.finish()
+            except (embank.Error, ValueError) as lost:
+                losses.append(lost)
+            self._unfinished = None
+            if self.optimizer and self.optimizer._early:
+                self.optimizer._early.forget()
+                self.optimizer.zero_grad()
+            yield
 
     def drain(self) -> None:
         self.finish()

@@ -5,7 +5,7 @@ from itertools import permutations
 import pytest
 import torch
 import torchrec
-from pair import CPU, META, Job, assert_close, batches, new_rows, on_ranks
+from pair import CPU, META, Job, assert_close, batches, new_rows, on_ranks, one_table
 from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
 from torchrec.optim import RowWiseAdagrad
@@ -88,3 +88,19 @@ def edit_a_large_batch_that_was_read_ahead(client, _folder):
 
 def test_one_id_that_is_changed_in_a_large_batch_counts(cluster, tmp_path):
     on_ranks(1, edit_a_large_batch_that_was_read_ahead, cluster, tmp_path)
+
+
+def test_a_pass_that_was_skipped_before_a_restore_that_fails_is_reported(alone, client, tmp_path):
+    look_up, rows = one_table(client)
+    (look_up([1]) * torch.nan).sum().backward()
+    with pytest.raises(ValueError, match="skipped the last backward pass") as raised:
+        rows.warm_start(tmp_path / "none")
+    assert isinstance(raised.value.__cause__, embank.CheckpointNotFound)
+
+
+def test_a_restore_does_not_pass_over_a_checkpoint_that_it_cannot_read(alone, client, tmp_path):
+    _, rows = one_table(client)
+    rows.save(tmp_path)
+    (tmp_path / ".metadata").symlink_to(".metadata")
+    with pytest.raises(OSError, match="symbolic links"):
+        rows.restore(tmp_path)

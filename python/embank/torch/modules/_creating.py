@@ -155,7 +155,11 @@ def _import(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bo
 
     Workers without a process group all try, and each import cancels any earlier one.
     """
-    wait_s = _FIRST_WAIT_S
+
+    def served_ids() -> set[int]:
+        return {it["id"] for it in client.status()["tables"] if it["name"] == info.name and not it["loading"]}
+
+    wait_s, replaced = _FIRST_WAIT_S, served_ids() if overwrite else set()
     while True:
         with suppress(embank.Conflict, embank.TableDropped):
             with suppress(embank.TableExists):
@@ -163,7 +167,7 @@ def _import(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bo
             return
         deadline = time.monotonic() + wait_s
         while time.monotonic() < deadline:
-            if client._existing(info.name):
+            if served_ids() - replaced if overwrite else client._existing(info.name):
                 return
             time.sleep(0.05)
         wait_s *= 2  # The other worker has died, or its import takes longer than that.

@@ -2,7 +2,7 @@
 
 One step is watched, and the ids of each call are searched for in the batch's tensors. What is found
 is only ever a guess: a module uses rows that were fetched ahead only if it is then given the very
-same ids, so a wrong guess costs time and nothing else. But a job of several hosts repeats to the bit only
+same ids, so a wrong guess costs time and nothing else. But a job repeats to the bit only
 if it fetches the same rows ahead, so what is guessed for training is never learnt from an evaluation.
 """
 
@@ -23,7 +23,7 @@ from torch import Tensor, nn
 
 from embank.torch._tracing import is_in_backward, refuse_capture
 from embank.torch.modules._calls import Group, Request, Watch, announce, are_expected, new_calls
-from embank.torch.modules._table_module import TableModule, job_of
+from embank.torch.modules._table_module import TableModule
 from embank.torch.tensors._lookup import ID_TYPES, INT64, Asked, Ids
 
 Path = tuple[Any, ...]
@@ -127,8 +127,8 @@ class FetchTogether:
     Otherwise modules that are called one after the other would each wait for the servers in turn.
     """
 
-    _job: str | None = None
-    """The latest job of several hosts in which the model has trained."""
+    _fresh_starts = 0
+    """Those of its first module, when the model last trained."""
 
     def __init__(self, modules: Sequence[TableModule]) -> None:
         self._modules, self._guesser, self._evaluation_guesser = list(modules), Guesser(), Guesser()
@@ -191,8 +191,8 @@ class FetchTogether:
             return
         refuse_capture()
         trains = any(module._is_training_call() for module in self._modules)
-        if trains:
-            self._forget_in_a_new_job()
+        if trains and self._fresh_starts != self._modules[0]._fresh_starts:
+            self._guesser, self._fresh_starts = Guesser(), self._modules[0]._fresh_starts
         guesser = self._guesser if trains else self._evaluation_guesser
         guesses = guesser.guess((args, kwargs))
         if not (guesses or trains):  # An evaluation needs guesses of its own only if training's are wrong.
@@ -207,16 +207,6 @@ class FetchTogether:
         for training, wanted in by_mode.items():
             if wanted:
                 groups += self._group(wanted, training)
-
-    def _forget_in_a_new_job(self) -> None:
-        """Forgets the guesses when a new job begins.
-
-        A job that resumes has none, and the job that saved must fetch its rows in the same way to get the
-        same bits.
-        """
-        job = job_of(self._modules)
-        if job and job.hosts > 1 and job.name != self._job:
-            self._guesser, self._job = Guesser(), job.name
 
     @staticmethod
     def _group(wanted: list[Request], training: bool) -> list[Group]:

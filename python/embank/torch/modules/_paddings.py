@@ -55,5 +55,5 @@ def declare_paddings(modules: Sequence[TableModule]) -> None:
         if not changes:
             continue
         with suppress(Denied):  # The readers' token trains nothing.
-            client._connect().set_special_ids([(key, *wanted) for key, wanted in changes])
+            client._connected().special_ids.declare(dict(changes))
             _DECLARED[client].update(changes)

@@ -45,6 +45,10 @@ class TableModule(BankModule):
     """Whether its tables are named after its place in a model, so that another model may get them too."""
     _follows_padding = False
     """Whether a lookup may change ``_pads_with_zeros``, when a compiled graph is already running."""
+    _fresh_starts = 0
+    """Rises with each load and full save. All guesses are then forgotten, since a job that resumes has none,
+    and one that goes on must fetch and add up in the same way to get the same bits.
+    """
 
     def __new__(cls, *args: Any, **options: Any) -> Self:
         """Given a scorer's ``ServedTable``, this makes a module that needs no cluster."""
@@ -140,6 +144,8 @@ class TableModule(BankModule):
 
     def _forget_fetched_rows(self) -> None:
         self._calls.ready.clear()
+        self._calls.form = None
+        self._fresh_starts += 1
 
     def _follow_fsdp(self) -> Unit | None:
         """Does what FSDP2 would have done to the weights, had it not left them out."""

@@ -288,6 +288,8 @@ class _Prefetcher(Generic[T]):
     _copies = True
     _follows_job = False
     """Whether no depth was given. Earlier pickles lack it too."""
+    _fresh_starts = 0
+    """Those of its first module, when it last read ahead."""
 
     def __init__(
         self,
@@ -326,6 +328,10 @@ class _Prefetcher(Generic[T]):
         Batches that were taken before the first step have to wait, since only that step shows where a batch
         keeps its ids.
         """
+        if self._modules and self._fresh_starts != self._modules[0]._fresh_starts:
+            self._guesser, self._fresh_starts = Guesser(), self._modules[0]._fresh_starts
+            for ahead in batches:
+                ahead.calls, ahead.announced_for = [], None
         # An evaluation may leave modules in `eval()` mode until the next step begins. So their present modes
         # count only if the last batch was not trained on. In a job the first batch is not announced anyway.
         if place.job is None and job_of(self._modules):
@@ -343,14 +349,7 @@ class _Prefetcher(Generic[T]):
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""
         job = job_of(self._modules)
-        is_new_job = place.advance(job)
-        # In its first step a job that resumes has yet to learn where a batch keeps its ids. The job that
-        # saved knows that, but must read its rows at the same moments and in the same groups, or they differ.
-        if is_new_job:
-            if job and job.hosts > 1:
-                self._guesser = Guesser()
-                for ahead in batches:
-                    ahead.calls, ahead.announced_for = [], None
+        if place.advance(job):
             return
         step = job._native.next_own_step() if job else 0
         for distance, ahead in enumerate(batches):

@@ -73,11 +73,16 @@ class SnapshotPoint:
             self.cluster, self.moments = ranks.on_first(ask_shards)
 
     def start_job_afresh(self, banks: Sequence[Bank], ranks: Ranks) -> None:
-        """Begins a new job after a drain, so that training goes on exactly as if it resumed from here."""
+        """Forgets the cache and all guesses after a drain, so that training goes on as if it resumed here."""
         if ranks.size > 1:
             with between_jobs(banks):
                 for bank in banks:  # Ending a job that has taken no step takes some empty ones.
                     bank.first_step = self.step
+        else:
+            for table in (it for it in tables_of(banks) if it.job is None or it.job.hosts == 1):
+                table._open().evict()
+        for module in {it for bank in banks for it in bank.modules}:
+            module._forget_fetched_rows()
 
     def ask_shards(self, holds: bool = False) -> dict[str, Moment]:
         """Each table's moment, as the shards have it.

@@ -25,7 +25,7 @@ from embank import (
 from embank._config import Init
 from embank._tuning import given, is_tuned, tunable
 from embank.torch._callers import values_in_lightnings_load_hook
-from embank.torch._errors import RowsMismatch
+from embank.torch._errors import RowsMismatch, discarding_updates
 from embank.torch.modules._table_module import table_modules
 from embank.torch.ranks._job import (
     end_jobs_of_other_models,
@@ -218,8 +218,11 @@ class RollBack:
 
         def flush() -> None:
             """Updates that were left in a cache would be reported as lost at the next step."""
-            with suppress(UpdatesLost, *REPLACED):
-                client.flush([it for it in self._tables if it.name in self.names])
+            try:
+                with suppress(*REPLACED):
+                    client.flush([it for it in self._tables if it.name in self.names])
+            except UpdatesLost as lost:
+                losses.append(lost)
             with suppress(*REPLACED):  # Nothing makes up for a loss in the tables that stay.
                 client.flush([it for it in self._tables if it.name not in self.names])
 
@@ -238,8 +241,9 @@ class RollBack:
                 table._lr = table.optimizer.lr if "optimizer" in table._named else None
 
         with between_jobs(self._banks, rolls_back=True):
-            ranks.on_all(flush, is_long=True)
-            ranks.on_first(restore)
+            with discarding_updates() as losses:
+                ranks.on_all(flush, is_long=True)
+                ranks.on_first(restore)
             end_jobs_of_other_models(self._tables, ranks)
             ranks.on_all(keep_named_rates)
             go_on_from(self._banks, self._saved, url, self._notes, self._ownership, ranks)

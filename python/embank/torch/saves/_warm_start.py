@@ -17,7 +17,7 @@ from torch import Tensor, nn
 from embank import Checkpoint, CheckpointNotFound, FileMissing, Save, Table, UpdatesLost, _native
 from embank._config import Init
 from embank._save_files import own_tables
-from embank.torch._errors import RowsMismatch, is_replacing
+from embank.torch._errors import RowsMismatch, discarding_updates, is_replacing
 from embank.torch.modules._uses import IF_MEANT, differences, is_named, key_of, uses_on_ranks
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import end_jobs_of_other_models, refuse_declared_jobs, refuse_first_rank_alone
@@ -113,17 +113,18 @@ class WarmStart:
     ) -> WarmStart:
         """``init`` is one that the script has named for all tables. ``present`` is the model's state dict."""
         gone: list[object] = []
-        while True:
-            self._open(save)
-            try:
-                self._pair_tables()
-                self.dense = {} if present is None else self._pair_dense(present)
-                self._copy(with_state, init)
-                return self
-            except (CheckpointNotFound, FileMissing):  # A later save may have replaced this one.
-                if isinstance(save, Save) or self._rows in gone or len(gone) + 1 == _MOST_SAVES_TRIED:
-                    raise
-                gone.append(self._rows)
+        with discarding_updates() as losses:
+            while True:
+                self._open(save)
+                try:
+                    self._pair_tables()
+                    self.dense = {} if present is None else self._pair_dense(present)
+                    self._copy(with_state, init, losses)
+                    return self
+                except (CheckpointNotFound, FileMissing):  # A later save may have replaced this one.
+                    if isinstance(save, Save) or self._rows in gone or len(gone) + 1 == _MOST_SAVES_TRIED:
+                        raise
+                    gone.append(self._rows)
 
     def _open(self, save: str | os.PathLike[str] | Save) -> None:
         self._url = _native.absolute_url(save.url if isinstance(save, Save) else os.fspath(save))
@@ -176,7 +177,7 @@ class WarmStart:
             del dense[key]
         return dense
 
-    def _copy(self, with_state: bool, init: Init | None) -> None:
+    def _copy(self, with_state: bool, init: Init | None, losses: list[Exception]) -> None:
         ranks, client = self._ranks, self._banks[0].client
         tables = [it for it in tables_of(self._banks) if it.name in self.sources]
         saved, checkpoint = ranks.on_first(lambda: find_checkpoint(self._rows))
@@ -197,8 +198,11 @@ class WarmStart:
         tables = [it for it in tables if (self.sources[it.name], it.name) in pairs]
 
         def flush() -> None:
-            with suppress(UpdatesLost, *REPLACED):
-                client.flush(tables)
+            try:
+                with suppress(*REPLACED):
+                    client.flush(tables)
+            except UpdatesLost as lost:
+                losses.append(lost)
 
         def restore() -> None:
             if pairs:

@@ -65,7 +65,7 @@ class BankModule(torch.nn.Module):
         raise NotImplementedError
 
     def _forget_fetched_rows(self) -> None:
-        """Called when rows that were fetched for later calls have become out of date."""
+        """Called when rows that were fetched for later calls have become out of date, or have been saved."""
         raise NotImplementedError
 
 
