@@ -68,6 +68,12 @@ def main() -> bool:
 
             Scorer(Recorder(options.out, options.name, options.beacon), Model(options.folder), READERS).run()
             return True
+        case "module":
+            from testing.audit.modules import model
+
+            recorder = Recorder(options.out, options.name, options.beacon)
+            model.Model(recorder, options.table, options.mode == "train").run(options.address)
+            return True
         case "attend":
             remote.attend(_plan(options), options.batches, options.address, options.beacon)
             return True
@@ -188,7 +194,12 @@ def _parser() -> argparse.ArgumentParser:
         each.add_argument("--name", required=True, help="unique in the run")
         each.add_argument("--folder", type=Path, required=True, help="for its saves and versions")
 
-    for each in (work, attend, drive, train, member, rank, score):
+    module = command("module", "record a PyTorch module's lookups, until killed", loaded=False)
+    module.add_argument("table")
+    module.add_argument("mode", choices=["train", "evaluate"])
+    module.add_argument("--name", required=True, help="unique in the run")
+
+    for each in (work, attend, drive, train, member, rank, score, module):
         each.add_argument("--address", required=True, help="of the coordinators")
         each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
     for each in (attend, drive):

@@ -18,6 +18,7 @@ from testing.audit import fleeting, forgetting, hosts, large, liveness, record, 
 from testing.audit.history import History, by_table
 from testing.audit.jobs import counting, exactness, tally, terms, waiting, windows
 from testing.audit.jobs.kinds import KINDS
+from testing.audit.modules import rules as module_rules
 from testing.audit.plan import Plan
 from testing.audit.saves import rules as save_rules
 from testing.audit.verdict import PROMISES, Verdict, headline
@@ -158,6 +159,7 @@ def verdict_on(histories: dict[str | None, History]) -> Verdict:
             terms.check(history, verdict)
             safety.check_deltas(history, verdict.about("deltas", history))
             save_rules.check(history, verdict.about("saves", history))
+            module_rules.check(history, verdict.about("modules", history))
             continue
         kind = history.attempts[0].kind if history.attempts else None
         part = verdict.about(history.attempts[0].job if kind else table, history)

@@ -19,6 +19,7 @@ from testing.audit.faults import Faults
 from testing.audit.hosts import Process
 from testing.audit.jobs.launcher import EXACT, HELD, Launcher
 from testing.audit.liveness import SLACK_S
+from testing.audit.modules.episodes import delete_under_modules
 from testing.audit.operations import CommandFailed
 from testing.audit.saves.episodes import SavingJob
 
@@ -336,6 +337,9 @@ class Episode:
 
     def fail_amid_roll_backs(self) -> None:
         SavingJob(self._cluster, self._draw).fail_amid_roll_backs()
+
+    def delete_under_modules(self) -> None:
+        delete_under_modules(self._cluster, self._draw)
 
     # Faults in the middle of something else.
 

@@ -142,3 +142,9 @@ def test_a_planted_bug_is_noticed_in_the_other_tables(
     monkeypatch.setenv("PYTHONPATH", str(PLANTED_BUILD))
     outcome = campaign.run_plan(replace(plan, out=tmp_path / "run"))
     assert all(outcome.broken_in[subject, promise] for subject in subjects), outcome.report
+
+
+def test_no_module_serves_a_deleted_row_in_an_evaluation_or_a_slow_forward_pass(tmp_path: Path) -> None:
+    outcome = campaign.run_plan(Plan(tmp_path / "run", 0, ["delete_under_modules"]))
+    assert not outcome.broken.total(), outcome.report
+    assert outcome.checked_in["modules", "4"], outcome.report
