@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -242,6 +243,31 @@ def try_what_cannot_work(_, address, lighthouse, folder):
 def test_what_needs_all_replicas_to_meet_is_refused_and_the_dense_state_can_be_saved(client, tmp_path):
     with lighthouse(1) as address:
         spawn(try_what_cannot_work, (client.address, address, tmp_path), 1)
+
+
+def publish_beside_a_slower_replica(replica, address, lighthouse, folder):
+    manager = start_replica(replica, folder, lighthouse, init_sync=False)
+    with embank.connect(address) as client:
+        optimizer = embank.torch.Optimizer(model := converted(client), members=manager)
+        for step in range(3):
+            optimizer.zero_grad()
+            loss_of(model, step, replica).backward()
+            assert manager.should_commit()
+            time.sleep(0.5 * replica)
+            optimizer.step()
+            if replica == 0:
+                embank.torch.publish(folder / "served", model, drain=False, dtype="f32")
+                optimizer.drain()
+                served = embank.serving.Reader(folder / "served").lookup(range(50))
+                assert (served == client.table("0").read(range(50))[0]).all()
+        optimizer.drain()
+    manager.shutdown(wait=False)
+
+
+def test_a_version_has_the_last_step_though_another_replica_hands_it_over_late(client, tmp_path):
+    converted(client)
+    with lighthouse(2) as address:
+        spawn(publish_beside_a_slower_replica, (client.address, address, tmp_path), 2)
 
 
 def test_the_example_goes_on_through_a_kill_a_join_and_a_notice(client, tmp_path):

@@ -136,6 +136,13 @@ class Members:
             self.flush()
         self.job._flushed_at = self.job.next_step
 
+    def settle(self) -> None:
+        """Waits until every shard has the last step, with the others' share or without."""
+        try:
+            self.job._native.settle()
+        except HostMissing:
+            self.flush()
+
     def _declare(self, tables: Sequence[Table], host_timeout: float | None, label: str) -> Job:
         """Declares the job in a term of this replica group alone, so that its caches are running before any
         other group waits for them.

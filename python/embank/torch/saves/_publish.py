@@ -13,7 +13,7 @@ from embank import Conflict, Unavailable, _native
 from embank._versions import Dtype, checked_options
 from embank.torch.modules._uses import uses_on_ranks
 from embank.torch.ranks import _sharded
-from embank.torch.ranks._members import members_of
+from embank.torch.ranks._members import Members, members_of
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._checkpoint import find_banks
 from embank.torch.saves._cut import SnapshotPoint, tables_of
@@ -69,7 +69,8 @@ def publish(  # type: ignore[misc]
         skip_if_busy: While the last version is still being written, only drain, and return what that
             call did. Otherwise this one waits for it. It needs ``wait=False``.
         drain: Turn it off to leave out the gradients that hosts hold back, which is quicker. A job with
-            ``members`` must: one of its groups calls this, and some shards' rows may be of the step before.
+            ``members`` must, and only one of its groups calls this. If the others leave that group behind
+            meanwhile, some shards' rows may be of later steps.
         dtype: How the rows are stored.
         keep: How many versions stay there. A reader that falls further behind skips to the latest.
         full: Write every row, so that the version needs no older file.
@@ -135,10 +136,13 @@ def publish(  # type: ignore[misc]
         banks, states = find_banks({"model": model}, ranks)
         tables = tables_of(banks)
         client = tables[0].client
-        if (has_members := any(members_of(it.job) for it in tables)) and drain:
+        members = [it for job in {table.job for table in tables} if (it := members_of(job))]
+        if (has_members := bool(members)) and drain:
             raise ValueError(
                 "a job with `members` cannot be drained: publish from one group, with drain=False"
             )
+        if has_members:  # No later round can close without this group, unless the others leave it behind.
+            ranks.on_all(lambda: list(map(Members.settle, members)), is_long=True)
         # A skipped version drains too, or the trained rows would depend on how quick the store is.
         cut = SnapshotPoint(banks, ranks, drain=None if has_members else drain, holds=True, asks=False)
         if is_skipped and earlier:

@@ -11,6 +11,7 @@ So a missing rule is an error, and never a wrong answer. A rule passes by return
 from __future__ import annotations
 
 import math
+import os
 import zlib
 from collections.abc import Callable
 from functools import cache, partial
@@ -384,6 +385,12 @@ def _new(op: Any, args: Any, kwargs: Options) -> Any:
     if _name(op) == "new_empty" and tuple(size) == like.shape and not isinstance(like.source, Sparse):
         return like.detach().to(
             kwargs.get("device") or like.device, kwargs.get("dtype") or like.dtype, copy=True
+        )
+    if math.prod(size) * like.dtype.itemsize > os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"):
+        raise WeightError(
+            f"{_name(op)} would allocate a table's {list(size)} values in this process, as FSDP2's replicate "
+            "does. Give replicate ignored_params=set(model.parameters()) - "
+            f"set(embank.torch.dense_parameters(model)). {LEAVE_IT_OUT}"
         )
     return op(torch.empty(0, dtype=like.dtype, device=like.device), *args[1:], **kwargs)
 
