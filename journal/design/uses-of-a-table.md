@@ -19,4 +19,4 @@ A loader applies a difference or raises. `resized` lets a deliberate one through
 ## Limits
 
 No description covers a model's own `forward`. Embeddings that stay dense are PyTorch's business, but for their columns.
-`restore_tables` and `load_state_dict` compare no description, since a state dict has none.
+A state dict has no description, so `load_state_dict` compares only `num_embeddings`, as PyTorch does.

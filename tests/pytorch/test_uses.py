@@ -1,5 +1,6 @@
 """A resumed model, a fork, a scorer and an export compute what training did, or refuse."""
 
+import copy
 import uuid
 import zipfile
 from contextlib import ExitStack
@@ -26,12 +27,12 @@ class Converted(nn.Module):
         super().__init__()
         self.one = nn.Embedding(rows, 2, padding_idx=pads_one)
         self.bag = nn.EmbeddingBag(buckets, 2, mode=mode, padding_idx=padding, device="meta")
-        self.top = nn.Linear(4, 1)
+        self.top, self.kept = nn.Linear(4, 1), [self.one.weight]
         if client:
             convert(self, client, if_exists="keep")
 
     def forward(self, ids):
-        one = self.one(ids % self.one.num_embeddings).sum(1) + self.one.weight[:4].mean(0)
+        one = self.one(ids % self.one.num_embeddings).sum(1) + self.one.weight[:4].mean(0) * self.kept[0][5]
         return self.top(torch.cat([one, self.bag(ids % self.bag.num_embeddings)], 1))
 
 
@@ -131,6 +132,14 @@ def test_a_retired_feature_leaves_its_rows_to_no_neighbour(client, tmp_path, mon
     embank.torch.save(tmp_path, {"model": wrap(new(100, 50, 200))})
     with pytest.raises(RowsMismatch, match="'0' has num_embeddings=50, saved as 100"):
         embank.torch.resume(tmp_path, {"model": wrap(new(50, 200))}, tables="roll back", strict=False)
+
+
+def test_a_state_dict_does_not_load_with_another_num_embeddings(client):
+    state = copy.deepcopy(Converted(client, buckets=10**9).state_dict())
+    with pytest.raises(RowsMismatch, match=f"num_embeddings={2**40}, saved as {10**9}"):
+        (model := Converted(client)).load_state_dict(state)
+    with embank.torch.accept_current_rows():
+        model.load_state_dict(state)
 
 
 def test_a_collection_that_release_0_4_saved_is_forked_by_its_tables_names(client, tmp_path):

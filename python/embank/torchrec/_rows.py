@@ -382,8 +382,10 @@ class Rows(nn.Module):
             raise ValueError(f"`tables` has {sorted(unknown)}, which are not among the tables on the cluster")
         return {key: it for key, it in found.items() if names is None or it.config.name in names}
 
-    def _uses(self) -> list[Use]:
-        return [use | {"key": path} for path, it in self._remotes.items() for use in it.tables._uses()]
+    def _uses_of_tables(self) -> list[Use]:
+        return [
+            use | {"key": path} for path, it in self._remotes.items() for use in it.tables._uses_of_tables()
+        ]
 
     def _states(self) -> dict[Moved, TableState]:
         return {it: state for remote in self._remotes.values() for it, state in remote.rates.states.items()}

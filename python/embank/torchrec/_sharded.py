@@ -243,8 +243,8 @@ class _WithRemote(ShardedModule):  # type: ignore[misc]
     def fused_optimizer(self) -> Any:
         return CombinedOptimizer([*super().fused_optimizer.optimizers, self._remote.rates])
 
-    def _uses(self) -> list[Use]:
-        return self._remote.tables._uses()
+    def _uses_of_tables(self) -> list[Use]:
+        return self._remote.tables._uses_of_tables()
 
     def _merged(self, ctx: Any, theirs: Any) -> Any:
         kind = _MergedBags if self._remote._is_pooled else _Merged

@@ -73,7 +73,7 @@ class Tables(embank.torch.EmbeddingBagCollection):
         self._by_bank = [[by_name[name] for name in bank.names] for bank in self._banks]
         self._features = _Features(self._by_bank, is_weighted)
 
-    def _uses(self) -> list[Use]:
+    def _uses_of_tables(self) -> list[Use]:
         """With the outputs of the collection's other tables."""
         moved = {name: it for its in self._by_bank for it in its for name in it.outputs}
         uses = [Use(table=None, feature=it, is_weighted=None) for it in self.outputs]

@@ -151,10 +151,10 @@ class EmbeddingBagCollection(TableModule):
     def extra_repr(self) -> str:
         return "\n".join(f"{it.name!r}, {it.dim}: {self._features_of[it.name]}" for it in self.tables)
 
-    def _uses(self) -> list[Use]:
+    def _uses_of_tables(self) -> list[Use]:
         tables = {feature: it for it in self.tables for feature in self._features_of[it.name]}
         return [
-            Use(table=tables[it].name, feature=it, column=at, dim=tables[it].dim)
+            Use(table=tables[it].name, feature=str(it), column=at, dim=tables[it].dim)
             | {"num_embeddings": None, "mode": self.modes[it], "is_weighted": bool(self.is_weighted)}
             for at, it in enumerate(self._keys)
         ]

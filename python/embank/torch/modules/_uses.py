@@ -55,7 +55,9 @@ def uses_on_ranks(models: Mapping[str, Any], banks: Iterable[Bank], ranks: Ranks
     """Those of the ``models``, by their keys, and of any other ``banks``. Every rank calls it."""
 
     def describe() -> list[Use]:
-        uses = [use for key, it in models.items() if isinstance(it, nn.Module) for use in uses_in(it, key)]
+        uses = [
+            use for key, it in models.items() if isinstance(it, nn.Module) for use in uses_in(it, str(key))
+        ]
         known = {it["table"] for it in uses}
         # An object such as a trainer does not show where it keeps its model.
         for module in {it for bank in banks if not known.issuperset(bank.names) for it in bank.modules}:
@@ -90,7 +92,7 @@ def use_of(embedding: Any, table: str | None) -> Use:
         "num_embeddings": None if height is None else int(height),
         "is_small": isinstance(embedding, TableModule) and bool(embedding._bank.is_small),
         "padding_idx": None if padding is None else (int(padding) + 2**63) % 2**64 - 2**63,
-        "mode": getattr(embedding, "mode", None),
+        "mode": embedding.mode if hasattr(embedding, "include_last_offset") else None,
     }
 
 
@@ -99,8 +101,8 @@ def _own_table(module: nn.Module) -> str | None:
 
 
 def _uses_of(module: Any, table_of: TableOf) -> list[Use]:
-    if hasattr(type(module), "_uses"):  # One of embank's collections.
-        return list(module._uses())
+    if hasattr(type(module), "_uses_of_tables"):  # One of embank's collections.
+        return list(module._uses_of_tables())
     plain = sys.modules.get("torchrec.modules.embedding_modules")
     if plain and isinstance(module, plain.EmbeddingBagCollection | plain.EmbeddingCollection):
         is_pooled, uses = isinstance(module, plain.EmbeddingBagCollection), list[Use]()

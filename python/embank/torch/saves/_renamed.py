@@ -34,7 +34,7 @@ def saved_uses(saved: Mapping[str, Any], heights: Mapping[str, int] | None = Non
                 height := (heights or {}).get(name, weight.shape[0])
             ) != UNBOUNDED:  # That may stand for none.
                 use["num_embeddings"] = height
-            uses += [use | {"feature": it} for it in saved.get("features", {}).get(name, ())] or [use]
+            uses += [use | {"feature": str(it)} for it in saved.get("features", {}).get(name, ())] or [use]
     return uses
 
 
@@ -68,7 +68,7 @@ def features_of(banks: Iterable[Bank]) -> dict[str, list[str]]:
     features: dict[str, list[str]] = {}
     for module in dict.fromkeys(it for bank in banks for it in bank.modules):
         for name, its in getattr(module, "_features_of", {}).items():
-            features.setdefault(name, []).extend(its)
+            features.setdefault(name, []).extend(map(str, its))
     return features
 
 

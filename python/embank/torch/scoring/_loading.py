@@ -30,6 +30,7 @@ from embank.torch.scoring._modules import (
     RowsOf,
     Served,
     ServedTable,
+    follow_version,
     has_known_forward,
     pool_as_trained,
     serve_in_place,
@@ -152,10 +153,15 @@ class LoadedVersion:
             raise RowsMismatch(f"no version has the buffers {lacking}. Do not make those on the meta device.")
         device = next((it.device for it in own.values() if not it.is_meta), torch.device("cpu"))
         weights = self._weights_of(first, device)
+        former: dict[int, Any] = {
+            id(it.weight): (it.weight, it) for it in tables if not isinstance(it, Served)
+        }
         for module, table in tables.items():
             if not isinstance(module, Served):
                 serve_in_place(module, table, device)
             vars(module).update(rows_of=self._rows_of, weight_of=self._weight_of)
+        for key in former.keys() - set(map(id, model.parameters())):
+            follow_version(*former[key])
         for module in self._collections.values():
             vars(module)["forward"] = partial(pool_as_trained, module, self._layouts)
         self._start_afresh()

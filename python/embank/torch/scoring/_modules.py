@@ -168,6 +168,21 @@ for _name in (*_BINARY, *(f"r{it}" for it in _BINARY), *_OTHERS):
     setattr(_Weight, f"__{_name}__", partialmethod(_Weight._call, f"__{_name}__"))
 
 
+class _KeptWeight(nn.Parameter):
+    """A module's former parameter, which the model may have kept in a list. In training that follows too."""
+
+    served: Served
+
+    @classmethod
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), options: Any = None) -> Any:
+        given = tree_map_only(_KeptWeight, lambda it: it.served.weight._rows(), (args, options or {}))
+        return function(*given[0], **given[1])
+
+
+def follow_version(weight: nn.Parameter, module: nn.Module) -> None:
+    vars(weight)["served"], weight.__class__ = module, _KeptWeight
+
+
 @dataclass
 class Layout:
     """How a trained collection has pooled."""
@@ -179,7 +194,8 @@ class Layout:
 def has_known_forward(module: nn.Module) -> bool:
     """Whether it is a collection that :func:`pool_as_trained` can call."""
     torchrec = sys.modules.get("torchrec")
-    return type(module).forward in (_Bags.forward, torchrec and torchrec.EmbeddingBagCollection.forward)
+    kinds = (_Bags, torchrec.EmbeddingBagCollection) if torchrec else (_Bags,)
+    return any(isinstance(module, it) and type(module).forward is it.forward for it in kinds)
 
 
 def pool_as_trained(collection: Any, layouts: Mapping[nn.Module, Layout], features: Any) -> Any:
@@ -189,9 +205,9 @@ def pool_as_trained(collection: Any, layouts: Mapping[nn.Module, Layout], featur
         collection = copy.copy(collection)  # Other threads are calling it too.
         collection._is_weighted = weights is not None and weights.is_floating_point()
     pooled = type(collection).forward(collection, features)
-    if not layout or pooled.keys() == layout.columns:
+    if not layout or [*(keys := {str(it): it for it in pooled.keys()})] == layout.columns:  # noqa: SIM118
         return pooled
-    parts = {it: pooled[it] for it in layout.columns}
+    parts = {keys[it]: pooled[keys[it]] for it in layout.columns}
     if isinstance(pooled, KeyedTensor):
         return KeyedTensor(parts)
     return pooled.from_tensor_list([*parts], [*parts.values()])
@@ -231,10 +247,11 @@ class _Bags(nn.Module):
         self.bags = nn.ModuleList(_bag(it, mode=self.modes[name], **options) for name, it in features.items())
         self.is_weighted = is_weighted
 
-    def _uses(self) -> list[Use]:
+    def _uses_of_tables(self) -> list[Use]:
         bags: Any = enumerate(zip(self.modes, self.bags, strict=True))
         return [
-            use_of(it, it.table.name) | {"feature": name, "column": at, "is_weighted": bool(self.is_weighted)}
+            use_of(it, it.table.name)
+            | {"feature": str(name), "column": at, "is_weighted": bool(self.is_weighted)}
             for at, (name, it) in bags
         ]
 

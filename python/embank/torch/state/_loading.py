@@ -165,7 +165,8 @@ def _has_only_our_hooks(module: nn.Module) -> bool:
 def _refit(module: BankModule, state: dict[str, Any], prefix: str) -> None:
     """Gives the module's entries in ``state`` the shapes of its weights.
 
-    A moment fits a weight of any height, whereas rows fit only a table that has ``num_embeddings``.
+    A moment fits a weight of another height if one of the two has no ``num_embeddings``, or if ``resume`` has
+    compared them. Rows fit only a table that has that number.
     """
     old = _migration.take_old_moments(module, state, prefix)
     for name, bank in zip(module._names, module._banks, strict=True):
@@ -173,6 +174,12 @@ def _refit(module: BankModule, state: dict[str, Any], prefix: str) -> None:
         if old:
             state[key] = moment_tensor(dict(old[it] for it in bank.names), bank.shape, torch.float32)
         elif isinstance(given, MomentTensor):
+            is_resized = hasattr(module, "num_embeddings") and given.shape[0] not in (bank.height, UNBOUNDED)
+            if is_resized and not (is_accepting() or current_visit()):
+                raise RowsMismatch(
+                    f"the table {bank.names[0]!r} has num_embeddings={bank.height}, saved as "
+                    f"{given.shape[0]}, so its ids may not mean what they did. {_DENSE_ALONE}"
+                )
             state[key] = moment_tensor(given.source.moments, (bank.height, given.shape[-1]), given.dtype)
         elif isinstance(given, Tensor) and bank.height == UNBOUNDED and not isinstance(given, Hollow):
             if not is_accepting():
