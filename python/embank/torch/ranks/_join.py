@@ -64,6 +64,8 @@ class EmptySteps(JoinHook):
             thread.join()
         while job.next_step < last_step:
             self._step(job)
+        if self._error:  # A loss is told only once, and a thread may have heard of it.
+            raise self._error
 
     def _step(self, job: Job) -> None:
         _packed.push(job.tables[0].client, job, [], objection=self._objection)
