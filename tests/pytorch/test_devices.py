@@ -5,6 +5,7 @@
 
 import copy
 import gc
+from collections import deque
 from contextlib import nullcontext
 
 import pytest
@@ -300,3 +301,20 @@ def test_a_lookup_raises_while_a_cuda_graph_is_captured(client, make_table, devi
         monkeypatch.setattr(torch.cuda, "is_current_stream_capturing", lambda: True)
     with pytest.raises(embank.torch.WeightError, match="CUDA graph"), capture:
         module(input)
+
+
+def test_a_close_delivers_the_held_gradients_before_it_waits_for_the_gpu(client, monkeypatch):
+    class Event:
+        def synchronize(self):
+            seen.append(client.table("held").read([1])[1].item())
+
+    seen, bounds = [], embank.Staleness(adaptive=False)
+    monkeypatch.setattr(embank.torch._device, "_BEING_READ", deque([(Event(), None)]))
+    with embank.connect(client.address, cache=embank.CacheConfig(flush_interval=600)) as trainer:
+        table = trainer.table("held", 1, staleness=bounds)
+        trainer._before_close.add(embank.torch._device._unpin_all)
+        for _ in range(5):
+            table.lookup([1])
+            table.update([1], [[1.0]])
+        assert table.stats().dirty_rows == 1
+    assert seen == [client.table("held").read([1])[1].item()]

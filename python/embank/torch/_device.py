@@ -135,9 +135,10 @@ def _pin(array: Values, client: Client, device: torch.device) -> bool:
     return _PINNED[slot.address][1]
 
 
-def _unpin_all(_client: Client) -> None:
+def _unpin_all(client: Client) -> None:
     """A pinned buffer keeps its cache's memory mapped. Those of other clients are pinned again."""
     cuda: Any = torch.cuda
+    client._connect().deliver()  # The rest waits for the GPU, where a collective may be stuck for good.
     while _BEING_READ:
         _BEING_READ.popleft()[0].synchronize()
     while _PINNED:
