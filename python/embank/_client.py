@@ -116,8 +116,9 @@ class Client:
         self._options: dict[str, Any] = {
             "timeout": timeout,
             "cache": CacheConfig() if cache is None else cache,
-            "token_file": token_file,
-            "tls_ca": tls_ca,
+            # The program may change its working folder.
+            "token_file": token_file and os.path.abspath(token_file),
+            "tls_ca": tls_ca and os.path.abspath(tls_ca),
             "namespace": None if namespace == "/" else namespace,
         }
         self._token = token

@@ -36,6 +36,8 @@ _FOR_REAL_CLUSTERS = (
     "EMBANK_FULL_COPIES",
 )
 
+_PID_NAMESPACE = "/proc/self/ns/pid"
+
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 
 
@@ -175,7 +177,9 @@ class _Ticket:
 def _connect_or_start(client: socket.socket, cluster: _Cluster, shards: int) -> bool:
     """Connects `client` to the cluster's supervisor, and returns whether it had to start one."""
     folder = _socket_folder()
-    path = os.path.join(folder, hashlib.sha256(repr(cluster).encode()).hexdigest()[:24])
+    # Containers that share that folder may have equal process ids.
+    container = os.readlink(_PID_NAMESPACE) if os.path.islink(_PID_NAMESPACE) else None
+    path = os.path.join(folder, hashlib.sha256(repr((cluster, container)).encode()).hexdigest()[:24])
     lock = os.open(folder, os.O_RDONLY)
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)

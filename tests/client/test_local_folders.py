@@ -2,6 +2,8 @@
 
 import shutil
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -80,3 +82,22 @@ def test_nor_does_one_whose_cluster_has_grown_by_a_server_that_is_away(tmp_path:
     more.stop(signal.SIGINT)
     with pytest.warns(RuntimeWarning, match="cannot serve"):
         embank.local(tmp_path / "own", timeout=PATIENCE_S).close()
+
+
+def test_programs_with_equal_process_ids_in_two_containers_share_no_cluster(tmp_path):
+    source = f"import embank; client = embank.local({str(tmp_path)!r}); print('open', flush=True); input()"
+    command = [
+        "unshare",
+        "--map-current-user",
+        "--pid",
+        "--fork",
+        "--kill-child",
+        sys.executable,
+        "-c",
+        source,
+    ]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as first:
+        assert first.stdout.readline() == "open\n"
+        second = subprocess.run(command, input="\n", capture_output=True, text=True)
+        first.communicate("\n")
+    assert not second.stdout and "the local cluster did not start" in second.stderr

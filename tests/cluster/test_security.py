@@ -1,6 +1,7 @@
 """A cluster with TLS and tokens turns everyone else away, while training carries on."""
 
 import contextlib
+import os
 import pickle
 import random
 import resource
@@ -268,3 +269,16 @@ def test_a_backup_whose_port_is_open_only_to_pings_is_soon_replaced(tmp_path: Pa
         wait_until(lambda: f"127.0.0.1:{outside}" in primary.log.read_text(), "it is tried as the backup")
         wanted = cluster.id_of(good.start())
         assert within(20, lambda: wanted in cluster.status()["shards"][0]["in_sync"]), cluster.run("status")
+
+
+def test_a_relative_token_file_still_reaches_an_agent_after_a_change_of_folder(
+    secured: Secured, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "relative").write_text(WORKER)
+    monkeypatch.chdir(tmp_path)
+    options = {"token_file": "relative", "tls_ca": os.path.relpath(secured.authority.certificate)}
+    with embank.connect(secured.cluster.address, **options) as client:
+        table = client.table("ads", 1)
+        monkeypatch.chdir("/")
+        with client.job("job", [table], trainer=0, trainers=2):
+            assert table.stats().agent
