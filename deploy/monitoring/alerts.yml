@@ -122,6 +122,13 @@ groups:
           summary: "The disk of {{ $labels.instance }} did not give back what was written to it."
           runbook: docs/operate/runbook.md#a-file-was-damaged
 
+      - alert: EmbankWentOnFromOldDisks
+        expr: max(embank_shards_from_old_disks) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards went on from old disks, and lack acknowledged updates."
+          runbook: docs/operate/runbook.md#both-copies-are-lost
+
       - alert: EmbankReplicasDisagree
         expr: increase(embank_digests_mismatched_total[15m]) > 0
         labels: {severity: page}

@@ -198,6 +198,25 @@ def test_etcd_that_demands_a_client_certificate(tmp_path: Path) -> None:
             pass
 
 
+def test_a_coordinator_takes_renewed_certificates_for_etcd(tmp_path: Path) -> None:
+    def issue_all(number: int) -> None:
+        authority = Authority(tmp_path / f"authority-{number}")
+        for file, new in zip((ca, cert, key), (authority.certificate, *authority.issue("both")), strict=True):
+            file.write_bytes(new.read_bytes())
+
+    ca, cert, key = (tmp_path / it for it in ("ca", "cert", "key"))
+    issue_all(0)
+    flags = [f"--cert-file={cert}", f"--key-file={key}", f"--trusted-ca-file={ca}", "--client-cert-auth"]
+    with Etcd(tmp_path / "etcd", flags, [f"--cacert={ca}", f"--cert={cert}", f"--key={key}"]) as etcd:
+        flags = ["--etcd-ca", str(ca), "--etcd-cert", str(cert), "--etcd-key", str(key)]
+        with Cluster(tmp_path, etcd=etcd, coordinator_flags=flags) as cluster:
+            etcd.kill()
+            issue_all(1)
+            etcd.start()
+            with embank.connect(cluster.address) as client:
+                assert client.table("new", 1).name == "new"
+
+
 def test_a_large_map_is_stored_as_changes_and_outlives_its_coordinators_and_its_store(tmp_path: Path) -> None:
     names = [f"{number:x>128}" for number in range(400)]
     with Etcd(tmp_path / "etcd") as etcd, Cluster(tmp_path, etcd=etcd, coordinators=2) as cluster:

@@ -1,6 +1,7 @@
 """A map that is lost, or restored from a backup, never yields wrong rows and strands no data."""
 
 import contextlib
+import re
 import shutil
 import signal
 import threading
@@ -14,6 +15,7 @@ import pytest
 
 import embank
 from harness import NO_CACHE, Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
+from harness.cluster import http_get
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
 from harness.wire_tap import WireTap
@@ -428,6 +430,8 @@ def test_a_witness_that_returns_after_the_shard_has_gone_on_reports_the_loss(tmp
             with pytest.raises(embank.HistoryChanged):
                 wait_until(lambda: table.read([7]) is None, "the trainer is told")
         assert "Shard 0 went on from old disks" in cluster.run("status")
+        metrics = re.findall(r'coordinating .*metrics="(.*?)"', coordinator.log.read_text())[-1]
+        assert "\nembank_shards_from_old_disks 1" in http_get(metrics)[1]
 
         # The runbook's way back.
         restart_with("before-old")

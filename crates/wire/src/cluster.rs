@@ -120,7 +120,7 @@ pub struct TableInfo {
     /// The id with which its trainers pad. Readers of its files give zeros for it, unless it has a row.
     #[serde(default)]
     pub padding: Option<u64>,
-    /// Whether the operator's token has opened it first, or has named limits for it. Release 0.3 did not record it.
+    /// Whether the operator's token has opened it first, or has named limits for it. Release 0.3 did not record it, nor 0.4 a `false`.
     #[serde(default)]
     pub is_operators: Option<bool>,
     /// The first id for which the TorchRec model that trains it takes row 0. Readers of its files do the same.

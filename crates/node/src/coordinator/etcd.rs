@@ -177,13 +177,7 @@ impl Gateway {
                 );
             }
         }
-        let agent = ureq::Agent::config_builder()
-            .timeout_global(Some(CALL_TIMEOUT))
-            .http_status_as_error(false)
-            .max_redirects(0)
-            .proxy(None)
-            .tls_config(tls(&config)?);
-        Ok(Gateway { agent: agent.build().into(), config, member: 0, token: None })
+        Ok(Gateway { agent: agent(&config)?, config, member: 0, token: None })
     }
 
     /// Every call that we make is safe to repeat: a repeated swap fails, and its caller reads again.
@@ -193,6 +187,12 @@ impl Gateway {
             match self.call_member(method, request) {
                 Ok(reply) => return Ok(reply),
                 Err(error) => {
+                    // Its certificates may have been renewed. While their files are unusable, the last ones hold.
+                    if self.config.authority.is_some()
+                        && let Ok(agent) = agent(&self.config)
+                    {
+                        self.agent = agent;
+                    }
                     self.member = (self.member + 1) % self.config.urls.len();
                     attempts_left -= 1;
                     if attempts_left == 0 || !error.is::<Unreachable>() {
@@ -252,6 +252,16 @@ fn is_loopback(url: &str) -> bool {
         host.eq_ignore_ascii_case("localhost")
             || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
     })
+}
+
+fn agent(config: &EtcdConfig) -> Result<ureq::Agent> {
+    let agent = ureq::Agent::config_builder()
+        .timeout_global(Some(CALL_TIMEOUT))
+        .http_status_as_error(false)
+        .max_redirects(0)
+        .proxy(None)
+        .tls_config(tls(config)?);
+    Ok(agent.build().into())
 }
 
 fn tls(config: &EtcdConfig) -> Result<TlsConfig> {

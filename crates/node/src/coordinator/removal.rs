@@ -55,7 +55,7 @@ pub(super) fn check_not_lifted(map: &ClusterMap, call: &Call) -> Result<(), Erro
     let table = map.catalog.named(name).filter(|it| !it.is_workers());
     if table.is_some_and(|it| it.retention.removes_more_than(retention)) {
         return Err(Error::Denied(format!(
-            "the retention of the table {name:?} is the operator's, or dates from before embank 0.4: to raise or end \
+            "the retention of the table {name:?} is the operator's, or dates from before embank 0.5: to raise or end \
              its ttl or max_rows needs the operator's token. Leave `retention` out, or name the limits that it has"
         )));
     }

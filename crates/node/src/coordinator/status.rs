@@ -377,6 +377,12 @@ impl Observable for Coordinator {
         )?;
         let unreachable = status.servers.iter().filter(|it| it.reachable == Some(false)).count();
         page.gauge("embank_unreachable_servers", "Servers that report, but cannot be dialled.", unreachable)?;
+        let late_losses = self.map().late_losses().count();
+        page.gauge(
+            "embank_shards_from_old_disks",
+            "Shards that serve without acknowledged updates.",
+            late_losses,
+        )?;
         page.gauge("embank_map_revision", "Rises with every change to the map.", status.revision)?;
         page.gauge(
             "embank_map_writable",
