@@ -172,8 +172,8 @@ def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(
         assert set(table.read(ids[::100])[0].flat) == {11}
 
 
-@pytest.mark.parametrize("reason", ["a write", "time", "forget"])
-def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path, reason: str) -> None:
+@pytest.mark.parametrize("remedy", ["forget", "return"])
+def test_a_degraded_shard_refuses_writes_until_no_server_needs_its_log(tmp_path: Path, remedy: str) -> None:
     cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=["--disk-reserve", "96MiB"])
     primary, holder = cluster.servers
     primary.data.mkdir()
@@ -196,22 +196,23 @@ def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path, reason: str) 
         holder.kill()
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "degraded", "the shard is degraded")
         add(20)
-        if reason == "forget":
-            wait_until(
-                lambda: f"embank forget {cluster.address} {dead}" in cluster.run("status"), "it is advised"
-            )
-            cluster.run("forget", dead)
         disk = Path(f"/proc/{primary.pid}/root{primary.data}")
         with (disk / "clutter").open("wb") as clutter:
             os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (40 << 20))
         wait_until(lambda: "the disk is full" in primary.log.read_text(), "the disk is full")
-        if reason == "a write":
-            table.update(ids, -ones(len(ids), 256))
-        elif reason == "time":
-            # While nobody writes, the log is worth more than its room for so long. The test above needs that.
-            time.sleep(5)
-        assert within(2, lambda: "there is room again" in primary.log.read_text())
-        add(30 - (reason == "a write"))
+        with pytest.raises(embank.UpdatesLost, match="embank forget"):
+            add(1)
+        assert f"together with the disk of server {dead}" in str(cluster.status()["warnings"])
+        assert "there is room again" not in primary.log.read_text()
+        if remedy == "forget":
+            assert f"embank forget {cluster.address} {dead}" in cluster.run("status")
+            cluster.run("forget", dead)
+            assert within(2, lambda: "there is room again" in primary.log.read_text())
+        else:
+            holder.start()
+            wait_until(lambda: "there is room again" in primary.log.read_text(), "it has caught up")
+            assert not (holder.data / "former-0").exists()
+        add(30)
         assert set(table.read(ids[::100])[0].flat) == {51}
 
 

@@ -1,4 +1,4 @@
-//! What can wait: drains, trials of servers that were slow, and spreading copies and primaries evenly.
+//! What can wait: drains, the relief and the trials of slow or full servers, and spreading copies and primaries evenly.
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer
 //! whole copies than it had. A [third holder](crate::third_holder) joins in the same way.
@@ -17,10 +17,10 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, ThirdRole};
 
 use crate::free_space::FreeSpace;
-use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
+use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
-use crate::{restarts, third_holder};
+use crate::{kept_copies, restarts, third_holder};
 
 /// How many copies a server sends or takes at once before planned moves wait.
 const COPIES_AT_ONCE: usize = 2;
@@ -130,15 +130,20 @@ impl Load {
 
 /// Ends the moves that can end, and starts those that are worth starting.
 pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
-    for shard in (0..map.settings.shards).map(ShardId) {
-        end_move(map, monitor, shard);
-        recall_retiring_replica(map, monitor, shard);
-        if let Some(learner) = third_holder::recall(map, monitor, shard) {
-            map.shards[shard.0 as usize].learner = Some(learner);
-        }
-        map.shards[shard.0 as usize].awaits_return = restarts::awaits_return(map, monitor, shard);
-    }
     let mut space = FreeSpace::of(map, monitor);
+    for shard in (0..map.settings.shards).map(ShardId) {
+        let (index, before) = (shard.0 as usize, map.placement(shard).clone());
+        end_move(map, monitor, shard);
+        recall_retiring_replica(map, monitor, &space, shard);
+        if let Some(learner) = third_holder::recall(map, monitor, &space, shard) {
+            map.shards[index].learner = Some(learner);
+        }
+        map.shards[index].awaits_return = restarts::awaits_return(map, monitor, shard);
+        if map.shards[index] != before {
+            space.count(shard, &before, -1);
+            space.count(shard, &map.shards[index], 1);
+        }
+    }
     resume_copies(map, monitor, &mut space);
     space.review(map);
     make_way_for_rebuilds(map, monitor);
@@ -158,6 +163,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
             map.shards[shard.0 as usize].switch(next);
         }
     }
+    kept_copies::review_logs(map, monitor);
 }
 
 /// Gives up the moves that only even servers out, if either end has come to share its link with a shard's second copy.
@@ -176,6 +182,7 @@ fn make_way_for_rebuilds(map: &mut ClusterMap, monitor: &Monitor) {
         let could_stay = |holder: Member| {
             !map.servers[&holder.server].drained
                 && !monitor.is_slow(holder)
+                && !monitor.is_disk_full(holder)
                 && (wants_archives || Some(holder) != pair.archive())
         };
         placement.fully_replicated
@@ -234,7 +241,9 @@ fn change_roles(map: &mut ClusterMap, monitor: &Monitor) {
             && is_target(map, monitor, third.member);
         let next = match (third.role, wanted) {
             (ThirdRole::Copy, ThirdRole::Archive) if !pair.members().any(is_damaged) => {
-                pair.with_third(pair.followers().max_by_key(fullness).unwrap_or(backup), wanted)
+                let with_room = pair.followers().filter(|&it| space.has_room_for_next_base(shard, it));
+                let Some(archive) = with_room.max_by_key(fullness) else { continue };
+                pair.with_third(archive, wanted)
             }
             (ThirdRole::Archive, _)
                 if (wanted == ThirdRole::Copy || evens_out || is_load_due)
@@ -310,26 +319,52 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     {
         return;
     }
-    let placement = &mut map.shards[shard.0 as usize];
+    // The next epoch would never open, and the move would add no copy.
+    let could_wait = !is_awaited && leaves.is_some() && placement.fully_replicated;
+    if could_wait && pair.members().any(|it| Some(it.server) != leaves && monitor.waits_for_room(it)) {
+        return map.shards[shard.0 as usize].drop_learner();
+    }
     let needed = if is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp };
     let is_due = placement.is_settled()
         && primary_report.is_some_and(|report| report.learner == Some((member, needed)));
     let leads = pair.members().find(|holder| Some(holder.server) != leaves);
-    let Some(leads) = leads.filter(|&leads| is_due && is_ready(monitor, leads, shard, pair)) else { return };
-    if leads != pair.primary {
+    let Some(leads) = leads.filter(|&leads| is_due && can_serve(monitor, leads, shard, pair)) else { return };
+    let hands_over = leads != pair.primary;
+    if hands_over && !is_awaited && !monitor.is_disk_full(pair.primary) {
         // A primary that is to leave hands over first, and is then relieved like any backup.
+        let placement = &mut map.shards[shard.0 as usize];
         placement.switch(pair.led_by(leads));
         placement.learner = Some(learner);
-    } else if is_awaited {
-        placement.switch(
-            match leaves.filter(|&it| pair.third.is_none_or(|third| third.member.server != it)) {
-                Some(leaves) => pair.replacing(leaves, member),
-                None => Pair { third: Some(learner.as_third()), ..pair },
-            },
-        );
-    } else {
-        placement.learner = Some(Learner { is_awaited: true, ..learner });
+    } else if !is_awaited {
+        map.shards[shard.0 as usize].learner = Some(Learner { is_awaited: true, ..learner });
+    } else if !hands_over {
+        admit_learner(map, monitor, shard, pair, learner);
+    } else if monitor.eligible(map, shard).contains(&leads) {
+        // A full disk may never take the first entry of an epoch that it hands over to, so the next is formed without it.
+        let Pair { backup, third, .. } = pair.led_by(leads).replacing(pair.primary.server, member);
+        map.shards[shard.0 as usize].form_with_third(leads, backup, third);
     }
+}
+
+/// Switches in a `learner` that is level, beside the primary of `pair` or in the place of a follower.
+fn admit_learner(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair, learner: Learner) {
+    let Some(backup) = pair.backup.filter(|it| Some(it.server) == learner.relieves()) else {
+        return map.shards[shard.0 as usize].switch(Pair { third: Some(learner.as_third()), ..pair });
+    };
+    let mut next = pair.replacing(backup.server, learner.member);
+    // An archive that stood in without the memory for its rows goes back to its old place.
+    if map.lacks_third(map.placement(shard))
+        && monitor.is_archived(backup, shard)
+        && !monitor.last_lacked_rows(backup, shard)
+        && !monitor.is_unfit(backup)
+        && !map.servers[&backup.server].drained
+        && map.is_apart_from(backup, next.members())
+    {
+        next.third = Some(Third { member: backup, role: ThirdRole::Archive });
+    }
+    let placement = &mut map.shards[shard.0 as usize];
+    placement.switch(next);
+    placement.lacks_room = learner.is_archive;
 }
 
 /// Whether the move has to be made, and only slow servers could take it.
@@ -357,8 +392,8 @@ fn is_target(map: &ClusterMap, monitor: &Monitor, member: Member) -> bool {
 }
 
 /// A former holder that returns before its successor has the rows needs only the log that it
-/// missed. This is what makes a rolling restart cheap.
-fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
+/// missed. This is what makes a rolling restart cheap. An archive without the memory for its rows stays one.
+fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, space: &FreeSpace<'_>, shard: ShardId) {
     let placement = map.placement(shard);
     let Some(pair) = placement
         .active
@@ -371,7 +406,9 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
         return;
     };
     if let Some(member) = monitor.former_holder(map, shard, log, pair.without(backup)) {
-        map.shards[shard.0 as usize].learner = Some(Learner::new(member, backup.server));
+        let is_archive = !space.has_room(map, shard, member);
+        map.shards[shard.0 as usize].learner =
+            Some(Learner { is_archive, ..Learner::new(member, backup.server) });
     }
 }
 
@@ -422,8 +459,8 @@ fn unsettled_servers(map: &ClusterMap) -> BTreeSet<ServerId> {
     map.shards.iter().filter(is_unsettled).flat_map(Placement::members).map(|it| it.server).collect()
 }
 
-/// The move that helps most: from a follower that has no room for the rows or is slow, to a shard's third holder, off
-/// a drained server, or from a fuller server to an emptier one. One that has run out of room gives first.
+/// The move that helps most: from a backup that has no room for the rows, to a shard's third holder, from a holder that is
+/// full or slow, off a drained server, or from a fuller server to an emptier one. One that has run out of room gives first.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
@@ -451,19 +488,45 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         let on = |&target| Learner { is_archive, ..Learner::new(target, leaves.unwrap_or(target).server) };
         ranked[usize::from(is_archive)].iter().map(on).find(fits)
     };
-    let rescue = map.placements().find_map(|(shard, placement)| {
-        let pair = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
-        let slow = pair.followers().find(|&it| monitor.leaves_by_learner(map, shard, it));
-        let leaves =
-            placement.log_only_backup().or(slow).filter(|_| is_ready(monitor, pair.primary, shard, pair))?;
-        Some((shard, learner_for(shard, pair, Some(leaves))?))
-    });
+    let idle = || {
+        map.placements().filter_map(|(shard, placement)| {
+            let pair =
+                placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
+            can_serve(monitor, pair.primary, shard, pair).then_some((shard, pair))
+        })
+    };
+    // The next epoch needs the logs of all who stay.
+    let move_off = |shard, pair: Pair, leaves: Member| {
+        let may_open = pair.members().all(|it| it == leaves || !monitor.waits_for_room(it));
+        Some((shard, learner_for(shard, pair, Some(leaves)).filter(|_| may_open)?))
+    };
+    let rescue =
+        idle().find_map(|(shard, pair)| move_off(shard, pair, map.placement(shard).log_only_backup()?));
+    let relief = || {
+        let mut whole =
+            idle().filter(|&(shard, pair)| !pair.members().any(|it| monitor.last_lacked_rows(it, shard)));
+        whole.find_map(|(shard, pair)| {
+            let is_burden = |&it: &Member| {
+                monitor.stays_full(it)
+                    || monitor.is_slow(it)
+                    || (Some(it) == pair.archive() && !space.has_room_for_next_base(shard, it))
+            };
+            // A primary needs a successor with the rows in memory.
+            let has_successor = pair.backup.is_some() && !map.placement(shard).lacks_room;
+            let may_leave = |&it: &Member| it != pair.primary || has_successor;
+            let mut burdens = pair.followers().chain([pair.primary]).filter(is_burden).filter(may_leave);
+            let relief = burdens.find_map(|leaves| move_off(shard, pair, leaves))?;
+            let is_short = third_holder::pair_awaiting(map, map.placement(shard)).is_some()
+                && !pair.members().any(|it| monitor.is_disk_full(it));
+            Some(learner_for(shard, pair, None).filter(|_| is_short).map_or(relief, |third| (shard, third)))
+        })
+    };
     let movable = || stable_shards(map, monitor).filter(|(_, pair)| is_free(pair.primary));
     let third = || {
         let mut lacking = movable().filter(|&(shard, _)| map.lacks_third(map.placement(shard)));
         lacking.find_map(|(shard, pair)| Some((shard, learner_for(shard, pair, None)?)))
     };
-    if let Some(urgent) = rescue.or_else(third) {
+    if let Some(urgent) = rescue.or_else(third).or_else(relief) {
         return Some(urgent);
     }
 
@@ -546,7 +609,12 @@ fn stable_shards<'a>(
 }
 
 fn is_ready(monitor: &Monitor, holder: Member, shard: ShardId, pair: Pair) -> bool {
+    can_serve(monitor, holder, shard, pair) && !monitor.stays_full(holder)
+}
+
+/// The same, even if its disk is full.
+fn can_serve(monitor: &Monitor, holder: Member, shard: ShardId, pair: Pair) -> bool {
     let report = monitor.replica(holder, shard).filter(|report| report.tip.epoch == pair.epoch);
     report.is_some_and(|report| report.rows_in_role(pair, holder) == RowsHeld::Ready)
-        && !monitor.is_unhealthy(holder)
+        && !monitor.is_failing(holder)
 }

@@ -31,7 +31,7 @@ use crate::planted_bugs::create_cluster;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables};
 use crate::slow_servers::Standing;
 use crate::spare_copies::SpareCopies;
-use crate::{balance, cold_starts, lost_epochs, repair, third_holder};
+use crate::{balance, cold_starts, kept_copies, lost_epochs, repair, third_holder};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
 const MINORITY_TIMEOUTS: u32 = 10;
@@ -57,6 +57,15 @@ pub struct Decision {
     pub next: Option<ClusterMap>,
     /// Whether the change then holds. If not, only its [`Intent`] does, and the caller has to ask again.
     pub is_made: bool,
+}
+
+/// A server that refuses writes for its disk.
+#[derive(Debug, PartialEq)]
+pub struct FullDisk {
+    /// Which one.
+    pub server: ServerId,
+    /// The dead servers for which it keeps a log, until they return or are forgotten.
+    pub keeps_log_for: BTreeSet<ServerId>,
 }
 
 /// Turns servers' reports and operators' changes into the next map.
@@ -293,6 +302,11 @@ impl Coordinator {
         }
         next.revision += if may_have_lost_maps { REVISIONS_SKIPPED } else { 0 };
         self.propose(next)
+    }
+
+    /// Panics if `next`, which [`Self::decide`] has just returned, drops a holder that has not failed before another has the rows.
+    pub fn check_copies_kept(&self, next: &ClusterMap) {
+        kept_copies::check(&self.map, next, &self.monitor);
     }
 
     /// The map with an operator's or worker's change made, or `None` if it holds already.
@@ -624,6 +638,29 @@ impl Coordinator {
         map.placements().filter_map(declining).collect()
     }
 
+    /// The servers that hold a shard, and whose disks stay full.
+    pub fn full_disks(&self) -> Vec<FullDisk> {
+        let (map, monitor) = (&*self.map, &self.monitor);
+        let describe = |member: Member| {
+            let held = || map.placements().filter(|(_, it)| it.members().any(|it| it == member));
+            let keeps_log = |&(shard, placement): &(ShardId, &Placement)| {
+                let backup = placement.newest().and_then(|pair| pair.backup);
+                placement.awaits_return || backup.is_some_and(|it| monitor.last_lacked_rows(it, shard))
+            };
+            let claimants = held()
+                .filter(keeps_log)
+                .flat_map(|(shard, _)| kept_copies::log_claimants(map, monitor, shard));
+            let keeps_log_for = claimants.filter(|it| map.servers[it].state == ServerState::Dead).collect();
+            held().next().map(|_| FullDisk { server: member.server, keeps_log_for })
+        };
+        monitor
+            .reports()
+            .map(|it| it.member)
+            .filter(|&it| monitor.stays_full(it))
+            .filter_map(describe)
+            .collect()
+    }
+
     /// The shards that lack a third holder, and for which no server on a third machine has room.
     pub fn shards_without_place_for_third(&self) -> Vec<ShardId> {
         third_holder::shards_without_place(&self.map, &self.monitor)
@@ -636,7 +673,10 @@ impl Coordinator {
         // An older report may be of the empty replica that it was before it began to take a copy.
         let least_epoch = pair.epoch.0 - u64::from(placement.switched_from.is_some());
         let is_whole = |it: &ReplicaReport| {
-            it.rows != RowsHeld::Missing && !it.has_unreadable_rows && it.tip.epoch.0 >= least_epoch
+            it.rows != RowsHeld::Missing
+                && !it.is_unread
+                && !it.has_unreadable_rows
+                && it.tip.epoch.0 >= least_epoch
         };
         let whole = pair.members().filter(|&it| self.monitor.replica(it, shard).is_some_and(is_whole));
         self.map.count_machines(whole.map(|it| it.server)).saturating_sub(1)

@@ -10,9 +10,9 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 
-use crate::map::{ClusterMap, Member, Pair, Placement};
+use crate::map::{ClusterMap, Member, Placement};
 use crate::monitor::Monitor;
-use crate::report::{ReplicaReport, RowsHeld, Space};
+use crate::report::{RowsHeld, Space};
 
 /// A copy must leave one part in this many of a server's memory free, for its shards to grow into.
 /// One that is under way is stopped at half of that, so that it does not start and stop by turns.
@@ -43,8 +43,8 @@ struct Left {
 
 impl<'a> FreeSpace<'a> {
     pub fn of(map: &ClusterMap, monitor: &'a Monitor) -> Self {
-        let sizes = vec![0; map.shards.len()];
-        let mut space = Self { monitor, rows_sizes: sizes.clone(), sizes, left: BTreeMap::new() };
+        let sizes = map.placements().map(|(shard, _)| monitor.known_size(shard)).collect();
+        let mut space = Self { monitor, sizes, rows_sizes: vec![0; map.shards.len()], left: BTreeMap::new() };
         for report in monitor.reports() {
             let Space { memory_budget_bytes, memory_bytes, disk_bytes, max_replicas } = report.free;
             let replicas = i128::from(max_replicas.unwrap_or(u32::MAX)) - report.replicas.len() as i128;
@@ -91,8 +91,10 @@ impl<'a> FreeSpace<'a> {
         let is_reserved = placement.members().any(|it| it == member)
             && placement.log_only_backup() != Some(member)
             && !placement.is_archive(member);
-        if !is_reserved && self.monitor.is_archived(member, shard) && !self.needs_copy(shard, member) {
-            return self.left.get(&member.server).is_some_and(|left| left.memory - needed >= left.slack);
+        // An archive that leads only to pass its log on is a member too, though it was never asked for the memory.
+        if self.monitor.is_archived(member, shard) && !self.needs_copy(shard, member) {
+            let unreserved = if is_reserved { 0 } else { needed };
+            return self.left.get(&member.server).is_some_and(|left| left.memory - unreserved >= left.slack);
         }
         let fits = |left: &Left| {
             left.memory - needed >= left.slack && left.disk >= self.disk_needed(shard, member) * DISK_PER_BYTE
@@ -113,10 +115,19 @@ impl<'a> FreeSpace<'a> {
         if !is_archive {
             return self.has_room(map, shard, member);
         }
+        if !self.needs_copy(shard, member) {
+            return self.has_room_for_next_base(shard, member);
+        }
         let fits = |left: &Left| left.disk >= self.base_size(shard) * ARCHIVE_DISK_PER_BYTE;
         map.placement(shard).is_archive(member)
-            || !self.needs_copy(shard, member)
             || (self.left.get(&member.server).is_some_and(fits) && self.has_files(map, shard, member))
+    }
+
+    /// Whether `member`, which has the rows of `shard`, has the disk for a new base beside them.
+    pub fn has_room_for_next_base(&self, shard: ShardId, member: Member) -> bool {
+        let arrived = self.monitor.replica(member, shard).map_or(0, |replica| replica.next_base_bytes);
+        let to_come = self.base_size(shard) - i128::from(arrived);
+        self.left.get(&member.server).is_some_and(|left| left.disk >= to_come)
     }
 
     /// Whether `member` has a replica of `shard`, or is about to open one, or has the open files for one more.
@@ -148,22 +159,7 @@ impl<'a> FreeSpace<'a> {
                 map.shards[i].lacks_room = false;
                 self.reserve(shard, backup, 1);
             }
-            map.shards[i].keeps_log =
-                map.shards[i].lacks_room && self.may_have_other_rows(map, shard, backup);
         }
-    }
-
-    /// Whether a server that is no holder has rows to go with the `backup`'s log, or may come back with some.
-    fn may_have_other_rows(&self, map: &ClusterMap, shard: ShardId, backup: Member) -> bool {
-        let (pair, log) = (map.placement(shard).newest(), self.monitor.replica(backup, shard));
-        let is_holder = |server| pair.iter().flat_map(Pair::members).any(|it| it.server == server);
-        map.servers.iter().filter(|&(&server, it)| !it.forgotten && !is_holder(server)).any(
-            |(&server, it)| {
-                let other = Member { server, incarnation: it.incarnation };
-                let fits = |kept: &ReplicaReport| log.is_none_or(|log| kept.has_rows_for(log, map));
-                self.monitor.report(other).is_none() || self.monitor.replica(other, shard).is_some_and(fits)
-            },
-        )
     }
 
     /// Whether `member` is waiting for rows that would take it past its room.

@@ -2,7 +2,8 @@
 //!
 //! Every replica times its waits for its own disk, and every primary those for its followers. The part of a wait that
 //! is far beyond the cluster's usual one is *late*. Lateness between two servers may be the fault of either, so it
-//! counts against a server only if it has some with several partners, or with its own disk.
+//! counts against a server only if it has some with several partners, or with its own disk. The followers of one shard
+//! are one partner, since they all wait for the same entries.
 //!
 //! The usual wait is the cluster's lower quartile, so load that all share is not late.
 
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_planted::planted;
+use embank_rows::ShardId;
 use embank_wire::ServerId;
 
 use crate::report::Waits;
@@ -31,6 +33,7 @@ const COST_PERIODS: f64 = 40.0;
 
 /// The waits of one replica, between two reports of its server.
 pub(crate) struct Sample {
+    pub shard: ShardId,
     pub waiter: ServerId,
     /// The waiter itself, for its own disk.
     pub awaited: ServerId,
@@ -92,6 +95,8 @@ struct Tie {
     last_late: f64,
     /// In the present period. `None` if nothing has been reported.
     late_now: Option<f64>,
+    /// The shards whose logs have waited late.
+    late_shards: BTreeSet<ShardId>,
 }
 
 #[derive(Debug, Default)]
@@ -107,7 +112,7 @@ impl Lateness {
         Self { timeout, ties, servers, usual_for_disk, usual_for_follower, usual_cost }
     }
 
-    pub fn add(&mut self, Sample { waiter, awaited, before, after, is_copying }: Sample) {
+    pub fn add(&mut self, Sample { shard, waiter, awaited, before, after, is_copying }: Sample) {
         let (Some(count), Some(ended_us)) =
             (after.count.checked_sub(before.count), after.total_us.checked_sub(before.total_us))
         else {
@@ -130,6 +135,7 @@ impl Lateness {
         tie.waited += (ended + open - was_open).clamp(0.0, 1.0);
         tie.late += late;
         tie.long_run_late += late;
+        tie.late_shards.extend((late > 0.0).then_some(shard));
         *tie.late_now.get_or_insert(0.0) += late;
     }
 
@@ -163,6 +169,9 @@ impl Lateness {
                 *sum *= 1.0 - 1.0 / COMPARED_PERIODS;
             }
             tie.long_run_late *= 1.0 - 1.0 / COST_PERIODS;
+            if tie.long_run_late <= 1.0 / SLACK_SHARE {
+                tie.late_shards.clear();
+            }
             tie.last_late = tie.late_now.unwrap_or(0.0);
             tie.late_now.take().is_some() || tie.long_run_late > 1.0 / SLACK_SHARE
         });
@@ -237,14 +246,23 @@ impl Lateness {
         }
         let disk = pairs.remove(&(server, server)).unwrap_or(0.0);
         let is_its_own = |&(low, high): &(ServerId, ServerId), _: &mut f64| low == server || high == server;
-        let mut partners = Vec::from_iter(pairs.extract_if(.., is_its_own).map(|(_, late)| late));
-        partners.sort_by(f64::total_cmp);
-        let worst = partners.last().copied().unwrap_or(0.0);
+        let other_end = |(low, high): (ServerId, ServerId)| if low == server { high } else { low };
+        let mut partners =
+            Vec::from_iter(pairs.extract_if(.., is_its_own).map(|(both, late)| (other_end(both), late)));
+        partners.sort_by(|one, other| one.1.total_cmp(&other.1));
+        let worst = partners.last().map_or(0.0, |it| it.1);
         planted!(Bug::BlamesOnOnePartnersWord, let is_suspect = true);
-        if !is_suspect {
-            partners.pop();
+        if let Some((left_out, _)) = partners.pop_if(|_| !is_suspect) {
+            let shards = |partner| {
+                let ties = [(server, partner), (partner, server)].map(|both| self.ties.get(&both));
+                BTreeSet::from_iter(ties.into_iter().flatten().flat_map(|tie| &tie.late_shards))
+            };
+            let explained = shards(left_out);
+            for (_, late) in partners.iter_mut().filter(|it| shards(it.0).is_subset(&explained)) {
+                *late = 0.0;
+            }
         }
-        let blame = disk + partners.iter().sum::<f64>();
+        let blame = disk + partners.iter().map(|it| it.1).sum::<f64>();
         let mean = blame / (partners.len() + 1) as f64;
         let peers_mean = pairs.values().sum::<f64>() / pairs.len().max(1) as f64;
         planted!(Bug::JudgesServerAlone, let peers_mean = 0.0);

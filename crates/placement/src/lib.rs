@@ -20,6 +20,7 @@ mod free_space;
 mod hang_limit;
 mod init;
 mod intents;
+mod kept_copies;
 mod lateness;
 mod lineage;
 mod lost_epochs;
@@ -42,7 +43,7 @@ mod third_holder;
 mod twins;
 
 pub use change::Change;
-pub use coordinator::{Coordinator, Decision};
+pub use coordinator::{Coordinator, Decision, FullDisk};
 pub use former_rows::FormerRows;
 pub use lateness::{Evidence, MeanWaits};
 pub use lineage::{Lineage, MapVersion, Relation};

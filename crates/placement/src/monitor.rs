@@ -13,11 +13,10 @@
 //! - It answers pings, but no new connection carries a full packet for 8 s: the same.
 //! - A worker cannot connect to a server for 8 s: its backups lead instead, until 30 s after the last such word.
 //! - A learner gets nowhere for 8 s: its move is given up, and tried again later.
-//! - A replica has not run for 4 s, a sync takes 8 s, a disk is full for 2 s, maps do not reach a server, or it gets
-//!   SIGTERM: its shards go to servers that are well, if there are any. A full disk keeps them unless another server
-//!   has room for their rows, and the holder that stays can still write its log. After SIGTERM a primary serves on
-//!   while its backup replays. A sync gets its 8 s for each 64 MiB, and a server that was only slow gets longer than 4 s
-//!   the next time.
+//! - A replica has not run for 4 s, a sync takes 8 s, maps do not reach a server, or it gets SIGTERM: its shards go to
+//!   servers that are well, if there are any. After SIGTERM a primary serves on while its backup replays. A sync gets its
+//!   8 s for each 64 MiB, and a server that was only slow gets longer than 4 s the next time.
+//! - A disk is full for 2 s: its shards are copied to servers that have room, and it [keeps](crate::kept_copies) each until then.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,7 +34,7 @@ use crate::map::{
 use crate::marks::{CommitMark, CommitMarks};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report, RowsHeld};
-use crate::slow_servers::{Culprit, SlowServers, Standing};
+use crate::slow_servers::{SlowServers, Standing};
 
 const MAX_RETIRED: usize = 256;
 /// A dead server stays in the map for this long, so that an operator can see which it was.
@@ -85,6 +84,8 @@ pub(crate) struct Monitor {
     marks: CommitMarks,
     /// And what holders last reported before they restarted. A leader that is younger than we are has not heard that.
     last_words: CommitMarks,
+    /// The memory that each shard's rows took when a primary last had them all.
+    known_sizes: BTreeMap<ShardId, u64>,
     slow_servers: SlowServers,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
@@ -140,6 +141,7 @@ impl Monitor {
             exited,
             broken_links,
             known_committed,
+            known_sizes: BTreeMap::new(),
             first_returns: BTreeMap::new(),
             out_of_reach: BTreeMap::new(),
             marks: CommitMarks::default(),
@@ -242,6 +244,9 @@ impl Monitor {
         for replica in &report.replicas {
             let known_committed = self.known_committed.entry(replica.shard).or_default();
             *known_committed = replica.committed.max(*known_committed);
+            if replica.backup.is_some() && replica.rows == RowsHeld::Ready {
+                self.known_sizes.insert(replica.shard, replica.memory_bytes);
+            }
             self.note_complaints(map, report.member, replica);
         }
         self.handle_marks(&report.marks);
@@ -350,7 +355,7 @@ impl Monitor {
         let mut samples = Vec::new();
         for after in &report.replicas {
             let Some(before) = last.report.replica(after.shard) else { continue };
-            let pair = map.placement(after.shard).newest();
+            let (shard, pair) = (after.shard, map.placement(after.shard).newest());
             let leads = pair.filter(|it| it.primary == me && [before.epoch, after.epoch] == [it.epoch; 2]);
             let backup = leads.and_then(|pair| pair.backup);
             let third = leads.and_then(|pair| pair.third).map(|third| third.member);
@@ -371,6 +376,7 @@ impl Monitor {
                 if !self.is_silent_for(awaited.server, self.timeout) && !self.has_crashed(heard) {
                     let is_copying = is_copying || heard.is_copying;
                     samples.push(Sample {
+                        shard,
                         waiter: me.server,
                         awaited: awaited.server,
                         before,
@@ -547,6 +553,11 @@ impl Monitor {
         self.report(member)?.replica(shard)
     }
 
+    /// The same, however old that run's last report is.
+    pub fn last_replica(&self, member: Member, shard: ShardId) -> Option<&ReplicaReport> {
+        self.servers.get(&member.server).filter(|it| it.report.member == member)?.report.replica(shard)
+    }
+
     /// Whether `member` keeps only files of `shard` at the moment, whatever the map has in store for it.
     pub fn is_archived(&self, member: Member, shard: ShardId) -> bool {
         self.replica(member, shard).is_some_and(|replica| replica.is_archive)
@@ -562,6 +573,11 @@ impl Monitor {
     pub fn known_committed(&self, map: &ClusterMap, shard: ShardId) -> Position {
         let heard = self.known_committed.get(&shard).copied().into_iter();
         heard.chain(self.marks.committed(map, shard)).fold(map.committed[shard.0 as usize], Position::max)
+    }
+
+    /// The memory that a full copy of `shard` took when one last led. Those that are left may be archives, or still loading.
+    pub fn known_size(&self, shard: ShardId) -> u64 {
+        self.known_sizes.get(&shard).copied().unwrap_or(0)
     }
 
     /// The most that we have heard of `shard` from a holder that has restarted since.
@@ -627,7 +643,12 @@ impl Monitor {
     /// Whether it should be given nothing. Servers that share a disk fill up together, so this is
     /// true of them all well before any counts as ailing.
     pub fn is_unfit(&self, member: Member) -> bool {
-        self.is_unhealthy(member) || self.report(member).is_some_and(|report| report.disk_full)
+        self.is_unhealthy(member) || self.is_disk_full(member)
+    }
+
+    /// Whether it reports, and refuses writes for its disk at this moment.
+    pub fn is_disk_full(&self, member: Member) -> bool {
+        self.report(member).is_some_and(|report| report.disk_full)
     }
 
     pub fn standing(&self, server: ServerId) -> Option<Standing> {
@@ -645,21 +666,6 @@ impl Monitor {
     /// Whether it is so much slower than its peers that any of them is a better home for a shard.
     pub fn is_slow(&self, member: Member) -> bool {
         matches!(self.standing(member.server), Some(Standing::Relieved(..)))
-    }
-
-    /// Whether it is slow, but stays the holder of its whole copy of `shard` until a learner has another.
-    /// Only a slow disk is seen by the server itself. Any other verdict may be false.
-    pub fn leaves_by_learner(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
-        matches!(self.standing(member.server), Some(Standing::Relieved(Culprit::Other, _)))
-            && map.placement(shard).active.is_some_and(|pair| pair.members().any(|it| it == member))
-            && !self.last_lacked_rows(member, shard)
-            && (map.placement(shard).forming.is_none()
-                || self.slow_servers.has_time_to_join(self.now, member.server))
-    }
-
-    /// Whether it is slow, and commits of `shard` should stop waiting for it at once.
-    pub fn is_too_slow_to_wait_for(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
-        self.is_slow(member) && !self.leaves_by_learner(map, shard, member)
     }
 
     /// A server that has rows of `shard` from which `log` carries on, and that could join the holders who stay.

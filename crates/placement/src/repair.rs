@@ -1,9 +1,11 @@
 //! What cannot wait: activating a formed epoch, and replacing a member that has failed.
 //!
-//! Failover, restart, a wiped disk, a one-way partition, a slow server and SIGTERM are all one case here: the
+//! Failover, restart, a wiped disk, a one-way partition, a slow primary and SIGTERM are all one case here: the
 //! shard's pair is in trouble, so every possible pair is given a cost and the cheapest is proposed. A
-//! [third holder](crate::third_holder) is one of the candidates, and is chosen after the pair.
+//! [third holder](crate::third_holder) is one of the candidates, and is chosen after the pair. A holder that has not
+//! failed [stays](crate::kept_copies), if perhaps in another place.
 
+use embank_planted::planted;
 use embank_rows::ShardId;
 
 use crate::balance::{Fullness, Load};
@@ -11,7 +13,7 @@ use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
-use crate::{cold_starts, third_holder};
+use crate::{cold_starts, kept_copies, third_holder};
 
 /// Takes the next urgent step, if any, for every shard.
 pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
@@ -86,8 +88,12 @@ fn repaired(
 
 /// Whether the shard is better left as it is for now, whatever is wrong with it.
 fn must_wait(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair) -> bool {
-    // A slow server's reports may be as late as all else that it sends.
-    if pair.members().any(|member| monitor.is_overdue(map, member) && !monitor.is_slow(member)) {
+    // A slow server's reports may be as late as all else that it sends. That does not hold up another's failover.
+    let has_failed = pair.members().any(|member| !map.is_running(member) || monitor.is_failing(member));
+    if pair
+        .members()
+        .any(|member| monitor.is_overdue(map, member) && !(has_failed && monitor.is_slow(member)))
+    {
         return true;
     }
     // Only disks are left, and any server may have a mark which shows that they are old.
@@ -116,11 +122,17 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, holders: Pa
             .replica(member, shard)
             .is_some_and(|it| it.epoch == pair.epoch && it.rows == RowsHeld::Missing)
     };
+    // A holder that is only slow or full leaves by a learner. That takes rows to keep, and an epoch that has opened.
+    let is_burden = |member| {
+        (monitor.stays_full(member) || monitor.is_slow(member))
+            && (monitor.last_lacked_rows(member, shard) || !map.placement(shard).is_settled())
+    };
+    planted!(Bug::SpendsCopies if pair.members().any(|it| monitor.stays_full(it) || monitor.is_slow(it)), return true);
     // The third holder has the rows, so it makes a better backup.
     (holders.third.is_some() && pair.backup.is_some_and(lacks_rows))
-        || pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
-        || monitor.is_slow(pair.primary)
-        || pair.backup.is_some_and(|backup| monitor.is_too_slow_to_wait_for(map, shard, backup))
+        || pair.members().any(|member| !map.is_running(member) || monitor.is_failing(member) || is_burden(member))
+        // Its primaries move first, which costs no copy.
+        || (monitor.is_slow(pair.primary) && !holders.members().any(|it| monitor.is_disk_full(it)))
         || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
         || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
@@ -148,10 +160,12 @@ struct Cost {
     backup_unreachable: bool,
     /// It would not even serve reads, since a log that waits for room does not take a new epoch's first entry.
     cannot_open: bool,
-    /// It would take the log, so that writes go on, but no rows.
-    backup_lacks_room: bool,
-    /// Writes are refused, but that is no reason to give up a whole copy of the rows. Nor to swap roles: that
-    /// frees nothing, and reads would wait for the full disk to take the new epoch's first entry.
+    /// The holders that have not failed, and would be dropped all the same.
+    spent_copies: usize,
+    /// The backup would take the log, so that writes go on, but no rows. Or the primary could not load its own.
+    lacks_room: bool,
+    /// Writes would be refused. A sound holder does not count, since it stays in any case. Nor is that a reason to swap
+    /// roles: it frees nothing, and reads would wait for the full disk to take the new epoch's first entry.
     full_disks: usize,
     no_backup: bool,
     /// It would have to load all of its rows first, into memory that nobody has reserved.
@@ -163,7 +177,7 @@ struct Cost {
     broken_links: usize,
     /// It may be switched off at any moment, which outweighs any data that it still has.
     backup_drained: bool,
-    /// Its rows stay until another has them, so training need not wait for it meanwhile.
+    /// It has no whole copy to lose, so training need not wait for it.
     backup_slow: bool,
     /// A server that was emptied because it was slow would otherwise win by its load, or by its old rows.
     backup_on_trial: bool,
@@ -200,7 +214,18 @@ fn cheapest_pair(
     shard: ShardId,
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
-    let is_full = |member| monitor.report(member).is_some_and(|report| report.disk_full);
+    let sound = kept_copies::sound_holders(map, monitor, shard, map.placement(shard));
+    planted!(Bug::SpendsCopies, let sound = Vec::<Member>::new());
+    let is_needlessly_full = |it: &Member| monitor.is_disk_full(*it) && !sound.contains(it);
+    let spent_copies = |primary: Member, backup: Option<Member>| {
+        let left_out = || sound.iter().filter(|&&it| it != primary && Some(it) != backup);
+        let may_be_third = |&it: &Member| {
+            current.third.is_some()
+                && map.is_apart_from(it, backup.into_iter().chain([primary]))
+                && !monitor.is_link_broken(primary, it)
+        };
+        left_out().count() - usize::from(left_out().any(may_be_third))
+    };
     let cost = |primary: Member, backup: Option<Member>| {
         let log = monitor.replica(primary, shard);
         let rows = log.map_or(RowsHeld::Ready, |report| report.rows);
@@ -236,15 +261,17 @@ fn cheapest_pair(
             backup_unreachable: backup
                 .is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup)),
             cannot_open: !is_open && [primary].into_iter().chain(backup).any(|it| monitor.waits_for_room(it)),
-            backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
-            full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
+            spent_copies: spent_copies(primary, backup),
+            lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup))
+                || (monitor.is_archived(primary, shard) && !space.has_room(map, shard, primary)),
+            full_disks: [primary].into_iter().chain(backup).filter(is_needlessly_full).count(),
             no_backup: backup.is_none(),
             primary_archived: monitor.is_archived(primary, shard),
             primary_loading: rows == RowsHeld::Loading && !monitor.is_archived(primary, shard),
             primary_slow: monitor.is_slow(primary),
             broken_links: monitor.broken_links_of(primary)
                 + backup.map_or(0, |backup| monitor.broken_links_of(backup)),
-            backup_slow: backup.is_some_and(|backup| monitor.is_too_slow_to_wait_for(map, shard, backup)),
+            backup_slow: backup.is_some_and(|backup| monitor.is_slow(backup) && !sound.contains(&backup)),
             backup_on_trial: backup
                 .is_some_and(|it| monitor.is_on_trial(it) && !current.members().any(|held| held == it)),
             backup_needs,

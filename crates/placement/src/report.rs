@@ -124,6 +124,10 @@ pub struct ReplicaReport {
     pub is_load_due: bool,
     /// From a primary: a former follower with part of a copy of the rows, which is further on than any present one.
     pub interrupted_copy: Option<Member>,
+    /// It found its rows on its disk when it started, and has yet to read them all. They could still prove damaged.
+    pub is_unread: bool,
+    /// From an archive: how much of its next base is on its disk.
+    pub next_base_bytes: u64,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.
@@ -243,7 +247,9 @@ impl ReplicaReport {
 pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, catalog, .. } =
         *report;
-    let (rows, followers) =
-        ((rows, report.is_archive), (backup, report.third, learner, report.interrupted_copy));
+    let (rows, followers) = (
+        (rows, report.is_archive, report.is_unread),
+        (backup, report.third, learner, report.interrupted_copy),
+    );
     (shard, epoch, tip.epoch, rows, disk_stalled, followers, rebuild.is_some(), catalog, report.notices)
 }

@@ -1,8 +1,7 @@
 //! Finds the servers that work, but so much worse than their peers that they hold up training.
 //!
 //! Every step waits for every shard, so one bad disk, link or processor sets the pace of a whole job. The odd one out
-//! is [relieved](crate::repair) like a server that has failed, except that it keeps what has nowhere else to go.
-//! Unless its disk is to blame the verdict may be false, so a whole copy then stays until a learner can replace it. After
+//! stops leading at once, and [keeps](crate::kept_copies) each whole copy until a learner has another. After
 //! a back-off it is tried as a learner, for which no commit waits. A restart clears its record.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,15 +36,13 @@ const UNTRIED: u32 = 60;
 const MISSED: u32 = 3;
 /// For so long after that its disk is not blamed, since a freeze during a sync looks like a slow sync.
 const FROZEN: u32 = 40;
-/// For so long after a verdict, a shard stays closed to give its slow backup time to join a new epoch.
-const JOINING: u32 = 4;
 /// A server that cannot be relieved is named for so long after it was last found slow.
 const NAMED: u32 = 10;
 
 /// What is done about a server that holds up training, or lately did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// It leads nothing and holds nothing that another server can take, for so much longer.
+    /// It leads nothing, and its copies move to any servers that can take them, for so much longer.
     Relieved(Culprit, Duration),
     /// It is given copies, but no commit waits for them until it has kept up for a while.
     OnTrial,
@@ -153,12 +150,6 @@ impl SlowServers {
             Some(Stage::OnTrial { .. }) => Some(Standing::OnTrial),
             Some(Stage::Trusted { .. }) | None => self.kept.get(&server).map(|it| Standing::Kept(it.0)),
         }
-    }
-
-    pub fn has_time_to_join(&self, now: Time, server: ServerId) -> bool {
-        self.records.get(&server).is_some_and(|it| {
-            matches!(it.stage, Stage::Relieved { until, .. } if now + it.back_off < until + self.timeout * JOINING)
-        })
     }
 
     pub fn evidence(&self, server: ServerId) -> Option<Evidence> {

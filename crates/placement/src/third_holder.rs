@@ -1,7 +1,7 @@
 //! Who a shard's third holder is, in a cluster that tolerates the loss of two machines.
 //!
 //! One rule keeps this apart from the pair's own troubles: a third holder always has the rows. A repair chooses the pair
-//! as if there were no third, and keeps a further holder only if that one is sound. Otherwise the shard goes on with two,
+//! as if there were no third, and keeps a further holder unless that one has failed. Otherwise the shard goes on with two,
 //! and a learner joins as the third once it is whole. The same learners give a running cluster its first third holders.
 //!
 //! A holder changes between a full copy and an archive in place, by freeing its memory or by loading its files. So an archive
@@ -13,6 +13,7 @@ use embank_rows::ShardId;
 use embank_wire::ThirdRole;
 
 use crate::free_space::FreeSpace;
+use crate::kept_copies;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
 use crate::monitor::Monitor;
 use crate::report::{ReplicaReport, RowsHeld};
@@ -40,14 +41,9 @@ pub(crate) fn beside(
             copy.zip(log).is_some_and(|(copy, log)| copy.tip.index.0 > 0 && copy.has_rows_for(log, map))
         }
     };
-    // A slow or full server keeps what no other can take, for as long as the cluster is to have third holders.
-    let is_irreplaceable = || {
-        map.settings.third_holder.is_some()
-            && places(map, monitor, space, shard, next).all(|it| !is_well(monitor, it))
-    };
+    let is_same_epoch = is_same_pair && map.placement(shard).is_settled();
     let is_fit = |&member: &Member| {
         let pair_is_failing = next.members().any(|it| monitor.is_failing(it));
-        let is_burden = monitor.is_unhealthy(member) || monitor.is_too_slow_to_wait_for(map, shard, member);
         map.is_running(member)
             && map.is_apart_from(member, next.members())
             && has_rows(member)
@@ -55,12 +51,13 @@ pub(crate) fn beside(
             // When the whole cluster is being stopped, all three copies must stay whole.
             && (pair_is_failing || !monitor.is_failing(member))
             // A log that waits for room does not take a new epoch's first entry.
-            && (is_same_pair || !monitor.waits_for_room(member))
-            && (pair_is_failing || !is_burden || is_irreplaceable())
+            && ((is_same_epoch && member == third.member) || !monitor.waits_for_room(member))
     };
-    let mut runs =
-        current.members().map(|it| Member { incarnation: map.servers[&it.server].incarnation, ..it });
-    let member = runs.find(is_fit)?;
+    let runs = current.members().map(|it| Member { incarnation: map.servers[&it.server].incarnation, ..it });
+    let sound = || kept_copies::sound_holders(map, monitor, shard, map.placement(shard));
+    let is_better = |other, first| sound().contains(&other) && !sound().contains(&first);
+    let member =
+        runs.filter(is_fit).reduce(|first, other| if is_better(other, first) { other } else { first })?;
     let is_archive = match member.server == third.member.server {
         true => third.role == ThirdRole::Archive,
         false => monitor.is_archived(member, shard),
@@ -79,7 +76,15 @@ pub(crate) fn pair_awaiting(map: &ClusterMap, placement: &Placement) -> Option<P
 
 /// A former holder that can be the third again, if it is sent the log that it missed. It takes the place of a learner
 /// that has no rows yet. One that had a full copy returns with it, and the archive that stood in then frees its rows again.
-pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Option<Learner> {
+///
+/// An archive without the memory for its rows stays one. If it lacks the disk for its next base too, it returns only
+/// where no other server could take its place.
+pub(crate) fn recall(
+    map: &ClusterMap,
+    monitor: &Monitor,
+    space: &FreeSpace<'_>,
+    shard: ShardId,
+) -> Option<Learner> {
     let placement = map.placement(shard);
     let pair = pair_awaiting(map, placement)?;
     if monitor.has_useful_learner(shard, placement) {
@@ -87,8 +92,14 @@ pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Opt
     }
     let log = monitor.replica(pair.primary, shard)?;
     let member = monitor.former_holder(map, shard, log, pair)?;
-    let role = if monitor.was_archived(member, shard) { map.settings.third_holder? } else { ThirdRole::Copy };
-    Some(Learner::third(member, role))
+    let wants_archive = map.settings.third_holder? == ThirdRole::Archive;
+    if (!wants_archive || !monitor.was_archived(member, shard)) && space.has_room(map, shard, member) {
+        return Some(Learner::third(member, ThirdRole::Copy));
+    }
+    let has_other_place = || places(map, monitor, space, shard, pair).any(|it| is_well(monitor, it));
+    let is_due =
+        space.has_room_for_next_base(shard, member) || (placement.learner.is_none() && !has_other_place());
+    is_due.then(|| Learner::third(member, ThirdRole::Archive))
 }
 
 /// Whether a `copy` on a `member` that the map does not name should stay, because its shard lacks a third holder.
@@ -110,8 +121,7 @@ pub(crate) fn keeps_copy<'a>(
     };
     let is_useful = match copy.rows {
         RowsHeld::Missing => {
-            let is_full = monitor.report(member).is_some_and(|it| it.disk_full);
-            monitor.interrupted_copy(copy.shard, pair) == Some(member) && !is_full
+            monitor.interrupted_copy(copy.shard, pair) == Some(member) && !monitor.is_disk_full(member)
         }
         _ => !monitor.stays_full(member) || has_other_place(),
     };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use embank_placement::{
     Change, ClusterMap, ClusterSettings, ColdStart, Contact, Coordinator, CoordinatorId, Culprit,
-    FollowerStatus, Incarnation, MAX_MAP_BYTES, MapChange, MapPace, Member, Pair, Position, ReplicaReport,
-    Report, Reporter, RowsHeld, ServerState, Space, Standing, Twin, Waits,
+    FollowerStatus, FullDisk, Incarnation, MAX_MAP_BYTES, MapChange, MapPace, Member, Pair, Position,
+    ReplicaReport, Report, Reporter, RowsHeld, ServerState, Space, Standing, Twin, Waits,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{
@@ -43,6 +43,9 @@ struct Cluster {
     closing: BTreeMap<u32, Vec<ReplicaReport>>,
     /// Those that the coordinator cannot dial.
     unreachable: BTreeSet<u32>,
+    is_store_down: bool,
+    /// Changes every report of a replica, given its server.
+    adjust: Box<dyn Fn(u32, &mut ReplicaReport)>,
 }
 
 fn member(server: u32) -> Member {
@@ -82,6 +85,8 @@ impl Cluster {
             out_of_memory: BTreeSet::new(),
             closing: BTreeMap::new(),
             unreachable: BTreeSet::new(),
+            is_store_down: false,
+            adjust: Box::new(|_, _| {}),
         }
     }
 
@@ -116,8 +121,9 @@ impl Cluster {
         for server in self.servers.keys() {
             self.coordinator.handle_dialled(member(*server), !self.unreachable.contains(server));
         }
-        if let Some(next) = self.coordinator.decide(self.now) {
+        if let Some(next) = self.coordinator.decide(self.now).filter(|_| !self.is_store_down) {
             assert_told_by_its_change(self.map(), &next);
+            self.coordinator.check_copies_kept(&next);
             let pairs = next.shards.iter().zip(&self.map().shards);
             self.learners +=
                 pairs.filter(|(new, old)| new.learner.is_some() && old.learner.is_none()).count();
@@ -145,6 +151,8 @@ impl Cluster {
                 is_former_in_the_way: false,
                 is_load_due: false,
                 interrupted_copy: None,
+                is_unread: false,
+                next_base_bytes: 0,
                 third: third.map(|_| FollowerStatus::CaughtUp),
                 third_waits: over_link(third),
                 is_archive,
@@ -174,6 +182,10 @@ impl Cluster {
                     (it.member, if it.is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp })
                 }),
             }
+        });
+        let replicas = replicas.map(|mut replica| {
+            (self.adjust)(server, &mut replica);
+            replica
         });
         let disk_bytes = self.disk_bytes.get(&server).copied().unwrap_or(u64::MAX);
         Report {
@@ -306,9 +318,18 @@ fn a_new_cluster_is_even_without_a_single_move() {
 const TOLERATE_TWO: Change = Change::SetThirdHolder(Some(ThirdRole::Copy));
 
 fn with_three_copies(shards: u32, servers: u32, per_machine: u32) -> Cluster {
+    with_third_holder(Some(ThirdRole::Copy), shards, servers, per_machine)
+}
+
+fn with_third_holder(
+    third_holder: Option<ThirdRole>,
+    shards: u32,
+    servers: u32,
+    per_machine: u32,
+) -> Cluster {
     let mut cluster = Cluster::blank(shards, servers, per_machine);
     cluster.tick();
-    let init = Change::Init { cluster: ClusterId(1), third_holder: Some(ThirdRole::Copy) };
+    let init = Change::Init { cluster: ClusterId(1), third_holder };
     assert_eq!(cluster.change(init), Ok(true));
     cluster.run(5);
     cluster
@@ -1602,4 +1623,140 @@ fn a_newcomer_that_the_map_has_no_room_for_is_refused() {
     frame::serialize(cluster.map(), &mut stored);
     assert!(cluster.map().servers.len() > 15 && stored.len() < MAX_MAP_BYTES);
     assert!(cluster.coordinator.check_room_for(&cluster.report(0)).is_ok());
+}
+
+fn holders_of_first(cluster: &Cluster) -> Vec<u32> {
+    cluster.map().shards[0].newest().unwrap().members().map(|it| it.server.0).collect()
+}
+
+/// Each holder is well, slow, full, drained or dead, in every combination. No copy ever ends, so only the dead may go.
+#[test]
+fn no_mix_of_ailments_costs_a_holder_that_has_not_failed() {
+    for (third, per_machine) in
+        [(None, 1), (Some(ThirdRole::Copy), 1), (Some(ThirdRole::Archive), 1), (Some(ThirdRole::Archive), 2)]
+    {
+        for mix in 0..5u32.pow(2 + u32::from(third.is_some())) {
+            let mut cluster = with_third_holder(third, 4, 8, per_machine);
+            let (before, holders) = (cluster.map().clone(), holders_of_first(&cluster));
+            cluster.adjust = Box::new(move |server, it| {
+                it.learner = it.learner.map(|(learner, _)| (learner, FollowerStatus::Behind));
+                if !before.names(it.shard, ServerId(server)) {
+                    (it.rows, it.memory_bytes) = (RowsHeld::Missing, 0);
+                }
+            });
+            for (place, &server) in (0..).zip(&holders) {
+                match mix / 5u32.pow(place) % 5 {
+                    0 => {}
+                    1 => _ = cluster.link_us.insert(server, 48_000),
+                    2 => _ = cluster.disk_bytes.insert(server, 0),
+                    3 => _ = cluster.change(Change::Drain { server: ServerId(server), drained: true }),
+                    _ => _ = cluster.servers.remove(&server),
+                }
+            }
+            cluster.run(20);
+            let mut alive = holders.iter().filter(|it| cluster.servers.contains_key(it));
+            assert!(alive.all(|it| holders_of_first(&cluster).contains(it)), "{third:?}, mix {mix}");
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_is_named_with_the_dead_server_that_it_keeps_a_log_for() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let [primary, dead] = holders_of_first(&cluster)[..] else { panic!("no pair") };
+    cluster.disk_bytes.extend([(primary, 0), (3 - primary - dead, 1)]);
+    cluster.servers.remove(&dead);
+    let full = |dead: &[u32]| FullDisk {
+        server: ServerId(primary),
+        keeps_log_for: dead.iter().copied().map(ServerId).collect(),
+    };
+    cluster.run(5);
+    assert_eq!(cluster.coordinator.full_disks(), [full(&[dead])]);
+    cluster.change(Change::Forget { server: ServerId(dead) }).unwrap();
+    cluster.run(1);
+    assert_eq!(cluster.coordinator.full_disks(), [full(&[])]);
+}
+
+#[test]
+fn a_copy_that_was_found_at_a_start_counts_only_once_it_has_been_read() {
+    for (is_unread, tolerated) in [(true, 0), (false, 1)] {
+        let mut cluster = Cluster::new(1, 2, 1);
+        let backup = holders_of_first(&cluster)[1];
+        cluster.adjust = Box::new(move |server, it| {
+            if server == backup {
+                (it.rows, it.is_unread) = (RowsHeld::Loading, is_unread);
+            }
+        });
+        cluster.tick();
+        assert_eq!(cluster.coordinator.losses_tolerated(ShardId(0)), tolerated);
+    }
+}
+
+#[test]
+fn an_archive_moves_for_good_if_the_rest_of_its_next_base_does_not_fit() {
+    for (arrived, moves) in [(0, true), (SHARD_BYTES / 2, false)] {
+        let mut cluster = with_third_holder(Some(ThirdRole::Archive), 1, 4, 1);
+        let archive = holders_of_first(&cluster)[2];
+        cluster.adjust = Box::new(move |_, it| (it.rows_bytes, it.next_base_bytes) = (SHARD_BYTES, arrived));
+        cluster.disk_bytes.insert(archive, SHARD_BYTES * 3 / 4);
+        cluster.run(5);
+        assert_eq!(holders_of_first(&cluster).contains(&archive), !moves);
+        assert!(cluster.map().is_redundant() && cluster.learners == usize::from(moves));
+    }
+}
+
+#[test]
+fn nor_does_it_take_its_place_back_after_a_failure_while_another_server_has_room() {
+    for servers in [3, 4] {
+        let mut cluster = with_third_holder(Some(ThirdRole::Archive), 1, servers, 1);
+        let archive = holders_of_first(&cluster)[2];
+        cluster.adjust = Box::new(move |server, it| {
+            it.rows_bytes = SHARD_BYTES;
+            it.learner = it.learner.map(|(learner, _)| (learner, FollowerStatus::Behind));
+            if it.is_archive && server != archive {
+                it.rows = RowsHeld::Missing;
+            }
+        });
+        cluster.closing.insert(archive, cluster.report(archive).replicas);
+        cluster.servers.remove(&archive);
+        cluster.run(3);
+        cluster.servers.insert(archive, archive);
+        cluster.disk_bytes.insert(archive, SHARD_BYTES / 2);
+        cluster.run(3);
+        assert_eq!(cluster.map().shards[0].learner.unwrap().member == member(archive), servers == 3);
+    }
+}
+
+#[test]
+fn long_waits_for_both_followers_of_one_shard_do_not_make_its_primary_slow() {
+    let mut cluster = with_three_copies(12, 12, 1);
+    let before = cluster.map().shards.clone();
+    cluster.adjust = Box::new(|_, it| {
+        if it.shard == ShardId(0) {
+            for waits in [&mut it.backup_waits, &mut it.third_waits] {
+                waits.total_us *= 90;
+            }
+        }
+    });
+    cluster.run(60);
+    assert_eq!((cluster.coordinator.slow_servers(), &cluster.map().shards), (vec![], &before));
+}
+
+#[test]
+fn a_slow_primary_whose_reports_are_late_keeps_its_copy() {
+    let mut cluster = Cluster::new(8, 4, 1);
+    let led =
+        Vec::from_iter((0..8).filter(|&it| cluster.map().shards[it].members().next() == Some(member(0))));
+    cluster.slow.insert(0);
+    // No decision is stored until it has been found slow, and its reports have stopped.
+    cluster.is_store_down = true;
+    cluster.run(15);
+    assert!(cluster.is_only_relieved(0));
+    cluster.servers.remove(&0);
+    for tick in 0..50 {
+        cluster.is_store_down = tick < 15;
+        cluster.coordinator.handle_ping(cluster.now, member(0), true);
+        cluster.tick();
+    }
+    assert!(led.iter().all(|&shard| cluster.map().shards[shard].members().any(|it| it == member(0))));
 }

@@ -5,7 +5,7 @@
 //! trusted; servers hear of maps late or never; and one report may be arbitrarily old. So may any planned switch.
 //! Where shards are to have a third holder, any epoch may have one or lack it.
 //!
-//! No state may lose a commit or serve a stale read. The model has no rows, and so no retiring replicas, and only
+//! No state may lose a commit or serve a stale read, and no planned move may cost a copy. The model has no rows, and so no retiring replicas, and only
 //! learners that are awaited.
 
 use embank_placement::eligibility::{Candidate, eligible};
@@ -32,6 +32,7 @@ struct Protocol {
     /// The safeguards, which the tests remove one at a time.
     fences: bool,
     waits_out_leases: bool,
+    admits_only_level_learners: bool,
     /// The follower that commits do not wait for, and the one whose lease reads do not need.
     commits_without: Option<usize>,
     reads_without: Option<usize>,
@@ -44,6 +45,8 @@ struct State {
     /// The longest log that has been committed.
     committed: Vec<u8>,
     is_forked: bool,
+    /// A step that neither a failure nor an operator called for has left fewer holders with all that is committed.
+    has_spent_copy: bool,
     /// A report that is still on its way.
     old_report: Option<Candidate>,
     /// The primary has reported, however long ago, that its awaited learner is level.
@@ -176,6 +179,15 @@ impl State {
         self.led_by(server).is_some_and(|pair| last == Some(&(pair.epoch.0 as u8)))
     }
 
+    /// How many of the newest epoch's members have all that is committed, or lack it only because they have failed.
+    fn kept_copies(&self) -> usize {
+        let is_kept = |it: &Member| {
+            let at = it.server.0 as usize;
+            self.member(at) != *it || self.servers[at].log.starts_with(&self.committed)
+        };
+        self.placement.newest().iter().flat_map(Pair::members).filter(is_kept).count()
+    }
+
     fn serves_reads(&self, server: usize, without: Option<usize>) -> bool {
         let Server { has_lease, committed, .. } = self.servers[server];
         self.followers(server).all(|(place, _)| has_lease[place] || Some(place) == without)
@@ -276,7 +288,11 @@ impl Model for Protocol {
                 next.placement.switch(pair.led_by(pair.followers().nth(place)?));
             }
             Action::AdmitLearner(place) => {
-                let learner = state.placement.learner.filter(|_| state.is_learner_level)?.member;
+                let learner = state
+                    .placement
+                    .learner
+                    .filter(|_| state.is_learner_level || !self.admits_only_level_learners)?
+                    .member;
                 let pair = state.placement.active?;
                 next.placement.switch(match pair.followers().nth(place) {
                     Some(leaves) => pair.replacing(leaves.server, learner),
@@ -349,6 +365,9 @@ impl Model for Protocol {
                     Server { incarnation: incarnation + 1, log: log[..keeps].to_vec(), ..Server::default() };
             }
         }
+        let is_planned =
+            matches!(action, Action::DropLearner | Action::HandOver(_) | Action::AdmitLearner(_));
+        next.has_spent_copy |= is_planned && next.kept_copies() < state.kept_copies();
         next.simplify(next.placement != state.placement, next.placement.epoch().0 == self.epochs);
         (next != *state).then_some(next)
     }
@@ -368,7 +387,8 @@ impl Model for Protocol {
                         || state.servers[at].committed >= state.committed.len()
                 })
             }),
-            // Without this the two above could hold because nothing ever happens.
+            Property::always(KEPT, |_, state: &State| !state.has_spent_copy),
+            // Without this those above could hold because nothing ever happens.
             Property::sometimes(RECOVERS, |protocol: &Self, state: &State| {
                 let restarted = |server: usize| {
                     state.servers[server].incarnation > 0 || server >= protocol.restarts.into()
@@ -384,6 +404,7 @@ impl Model for Protocol {
 
 const SAVED: &str = "the newest primary has all that was committed";
 const FRESH: &str = "whoever serves reads has applied all that was committed";
+const KEPT: &str = "only a failure or an operator takes a copy away";
 const RECOVERS: &str = "the shard commits again after its holders restarted, some with old disks";
 
 const SOUND: Protocol = Protocol {
@@ -396,6 +417,7 @@ const SOUND: Protocol = Protocol {
     has_planned_moves: false,
     fences: true,
     waits_out_leases: true,
+    admits_only_level_learners: true,
     commits_without: None,
     reads_without: None,
 };
@@ -459,6 +481,7 @@ fn each_safeguard_is_needed() {
     let moving = Protocol { has_planned_moves: true, ..calm };
     assert_breaks(Protocol { commits_without: Some(LEARNER), ..moving }, SAVED);
     assert_breaks(Protocol { reads_without: Some(LEARNER), ..moving }, FRESH);
+    assert_breaks(Protocol { admits_only_level_learners: false, ..moving }, KEPT);
     let three = Protocol { restarts: 0, ..THREE_HOLDERS };
     assert_breaks(Protocol { commits_without: Some(THIRD), ..three }, SAVED);
     assert_breaks(Protocol { reads_without: Some(THIRD), ..three }, FRESH);

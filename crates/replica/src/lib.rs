@@ -87,6 +87,8 @@ struct Core {
     me: Member,
     config: ReplicaConfig,
     settings: ClusterSettings,
+    /// The cluster has third holders, by the newest map that the server has obeyed or saved.
+    has_archives: bool,
     headroom: Headroom,
     share: MemoryShare,
     /// See [`replication::message::Append::memory_bytes`].
@@ -135,12 +137,13 @@ impl Replica {
     ) -> Self {
         let mut out =
             Outbox { shard: shard.shard, outputs: Default::default(), stats: ReplicaStats::default() };
-        let (log, state) = (Log::new(&found), AppliedState::new(shard, &config, &found, &mut out));
+        let (log, state) = (Log::new(&found, &config), AppliedState::new(shard, &config, &found, &mut out));
         let (settings, headroom) = (ClusterSettings::new(0, 0), Headroom::AMPLE);
         let core = Core {
             me,
             config,
             settings,
+            has_archives: false,
             headroom,
             share: MemoryShare { rows_bytes: u64::MAX, queue_bytes: usize::MAX },
             primary_memory_bytes: 0,
@@ -171,7 +174,8 @@ impl Replica {
     /// Takes up the role that `map` gives. Pass only maps that [`embank_placement::Reporter`] accepts.
     pub fn handle_map(&mut self, now: Time, map: &ClusterMap) {
         let core = &mut self.core;
-        (core.now, core.settings) = (now, map.settings);
+        (core.now, core.settings, core.has_archives) =
+            (now, map.settings, map.settings.third_holder.is_some());
         core.wake_by(now);
         let Some(placement) = map.shards.get(core.out.shard.0 as usize) else { return };
         let Some(pair) = placement.newest() else { return };
@@ -260,7 +264,14 @@ impl Replica {
     pub fn resume_role(&mut self, saved: &ClusterMap) {
         let core = &mut self.core;
         let Some(placement) = saved.shards.get(core.out.shard.0 as usize) else { return };
-        if placement.members().any(|it| it.server == core.me.server && placement.is_archive(it)) {
+        core.has_archives = saved.settings.third_holder.is_some();
+        // A backup that has rows, and no room for them, is an archive that stands in.
+        let stands_in =
+            |it| placement.log_only_backup() == Some(it) && core.state.held() == RowsHeld::Loading;
+        if placement
+            .members()
+            .any(|it| it.server == core.me.server && (placement.is_archive(it) || stands_in(it)))
+        {
             core.state.set_archived(true, &core.log, &mut core.out);
         }
     }
@@ -442,7 +453,11 @@ impl Replica {
         let (mut unneeded, mut kept_after) = (core.log.tip(), None);
         match &mut self.role {
             Role::Idle => {
-                core.log.disk_waits.note(now, false, core.log.saved);
+                core.log.disk_waits.note(now, false, core.log.saved, core.log.last_large);
+                // Nobody has reserved memory for a copy that the map does not name. It may have been an archive.
+                if core.has_archives && !core.headroom.memory && core.state.held() == RowsHeld::Loading {
+                    core.state.set_archived(true, &core.log, &mut core.out);
+                }
                 core.apply();
             }
             Role::Follower(follower) => {
@@ -455,7 +470,7 @@ impl Replica {
                 follower.advance(core);
             }
             Role::Primary(primary, service) => {
-                if core.state.is_archive() && primary.needs_own_rows(core) {
+                if core.state.is_archive() && primary.needs_own_rows() {
                     core.state.set_archived(false, &core.log, &mut core.out);
                 }
                 primary.commit(core);
@@ -563,6 +578,8 @@ impl Replica {
             third_waits,
             is_load_due: state.is_load_due(),
             interrupted_copy,
+            is_unread: state.is_unread(),
+            next_base_bytes: state.next_base_bytes(),
         }
     }
 

@@ -991,7 +991,7 @@ fn a_degraded_shards_primary_keeps_its_log_on_a_low_disk_while_other_rows_may_ne
 }
 
 #[test]
-fn either_holder_of_a_degraded_shard_gives_up_its_log_once_writes_need_the_room() {
+fn either_holder_of_a_degraded_shard_refuses_writes_and_keeps_its_log_until_no_other_rows_need_it() {
     for (full, is_written) in [(0, true), (0, false), (1, true), (1, false)] {
         let mut pair = Pair::new();
         let mut map = pair.map.clone();
@@ -1005,7 +1005,12 @@ fn either_holder_of_a_degraded_shard_gives_up_its_log_once_writes_need_the_room(
         if is_written {
             assert!(refusal(push_hundred(&mut pair, 0)).is_some());
         }
-        pair.wait(Duration::from_secs(if is_written { 1 } else { 5 }));
+        pair.wait(Duration::from_secs(30));
+        assert!(pair.replicas.iter().all(|it| it.0.report().base.index <= began), "{full}");
+
+        map.shards[0].keeps_log = false;
+        pair.obey(&map);
+        pair.wait(Duration::from_secs(1));
         let bases = pair.replicas.each_ref().map(|it| it.0.report().base.index);
         assert!(bases[full].0 > began.0 + 150 && bases[1 - full] <= began, "{full}: {bases:?}");
 

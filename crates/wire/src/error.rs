@@ -152,7 +152,9 @@ pub enum Full {
     #[error("server {0} has reached its memory budget: raise it, add servers or drop a table")]
     Memory(ServerId),
     /// A server's disk.
-    #[error("the disk of server {0} is full: free some of it")]
+    #[error(
+        "the disk of server {0} is full: free some of it, or add a server. If `embank status` says that it keeps a log for a dead server, bring that back or run `embank forget`"
+    )]
     Disk(ServerId),
     /// The rows that one shard can index for a table.
     #[error("the table has as many rows as one shard can index: use more shards")]

@@ -114,6 +114,8 @@ bugs! {
     ForgetsForeignWrite = "forgets-foreign-write",
     /// A server starts without the map that it saved.
     ForgetsMap = "forgets-map",
+    /// A holder on a full disk gives up the log that an absent server needs.
+    GivesUpKeptLog = "gives-up-kept-log",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
     /// A trainer goes on serving its hot rows after a drain.
@@ -248,6 +250,8 @@ bugs! {
     ServesEarlyRows = "serves-early-rows",
     /// A restart takes the rows that it has loaded before a damaged block for all of them.
     SkipsDamagedExtent = "skips-damaged-extent",
+    /// A slow or full holder is dropped before another server has its rows.
+    SpendsCopies = "spends-copies",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A host adds up its trainers' gradients in the order in which their batches came.

@@ -153,7 +153,8 @@ impl Process {
         } else {
             None
         };
-        let Some(next) = requested.or(created).or_else(|| core.decide(now)) else {
+        let decide = || core.decide(now).inspect(|next| core.check_copies_kept(next));
+        let Some(next) = requested.or(created).or_else(decide) else {
             return (now >= self.next_load).then_some(Message::Load);
         };
         for (shard, placement) in
@@ -211,6 +212,9 @@ fn describe(old: &ClusterMap, new: &ClusterMap, env: &mut Env) {
         new.placements().filter(|(shard, placement)| old.placement(*shard) != *placement)
     {
         let before = old.placement(shard);
+        if !placement.fully_replicated && !placement.keeps_log {
+            env.unclaimed_logs.insert((shard, placement.epoch()));
+        }
         env.count("epochs formed", (placement.epoch() > before.epoch()).into());
         let has_switched = placement.forming.is_none() && placement.epoch() > before.epoch();
         env.count("planned switches", has_switched.into());

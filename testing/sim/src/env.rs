@@ -8,7 +8,7 @@ use std::time::Duration;
 use embank_placement::{ClusterMap, CommitMark, HeartbeatAck, Member, Report};
 use embank_replica::{ConnectionId, PeerMessage};
 use embank_rows::ShardId;
-use embank_wire::{ClusterId, LogIndex, Reply, Request, ServerId, Time};
+use embank_wire::{ClusterId, Epoch, Reply, Request, ServerId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -108,10 +108,8 @@ pub(crate) struct Env {
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
     pub next_attempt: u64,
-    /// The shards of which a server has dropped a whole but old copy for a new one, since the cluster was last whole.
-    pub superseded: BTreeSet<ShardId>,
-    /// How far a replica without rows has trimmed each shard's log on a full disk, since the cluster was last whole.
-    pub log_given_up: BTreeMap<ShardId, LogIndex>,
+    /// The epochs in which a stored map has said that no other server can have rows to go with a shard's log.
+    pub unclaimed_logs: BTreeSet<(ShardId, Epoch)>,
     /// For each attempt at a synchronous job, the longest row leases under which its hosts have declared it.
     pub declared_leases: BTreeMap<u64, BTreeSet<u32>>,
     /// For each attempt at a synchronous job, and each step in which a drain began, the step in which it ended.
@@ -172,8 +170,7 @@ impl Env {
             oracle,
             transcript: Transcript::default(),
             next_attempt: 0,
-            superseded: BTreeSet::new(),
-            log_given_up: BTreeMap::new(),
+            unclaimed_logs: BTreeSet::new(),
             declared_leases: BTreeMap::new(),
             drains: BTreeMap::new(),
             rules: Rules::default(),

@@ -116,10 +116,6 @@ impl World {
     fn damage_disk(&mut self, number: usize, how: DiskFault) {
         self.inject(Fault::Stop(number, Stop::PowerCut));
         self.has_harmed_disk = true;
-        if self.env.plan.settings.third_holder.is_none() {
-            self.superseded_before_harm = self.env.superseded.clone();
-            self.log_given_up_before_harm = self.env.log_given_up.clone();
-        }
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
         server.former_copies.clear();
         let mut flipped = Vec::new();

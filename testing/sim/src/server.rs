@@ -10,6 +10,7 @@ use embank_placement::{
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
+use embank_wire::status::RebuildPhase;
 use embank_wire::{LogIndex, Refusal, Reply, ReplyBody, Request, ServerId, Time};
 use rand::Rng;
 
@@ -85,6 +86,8 @@ pub(crate) struct Hosted {
     is_ready: bool,
     /// What the oracle has seen of it.
     checked: LogIndex,
+    /// What was committed when its log was last of no use to an absent server.
+    unclaimed: LogIndex,
     epochs: Epochs,
     tier: Option<TieredReplica>,
 }
@@ -336,6 +339,7 @@ impl Process {
                 former,
                 is_ready: true,
                 checked: LogIndex(0),
+                unclaimed: LogIndex(0),
                 epochs,
                 tier: TieredReplica::new(env),
             },
@@ -481,13 +485,8 @@ impl Process {
             hosted.replica.advance(now, &mut |ConnectionId(worker), _| !is_backed_up(worker));
             hosted.report = hosted.replica.report();
             let outputs = hosted.take_outputs(shard, env);
-            if free.disk_bytes == 0 && hosted.report.rows == RowsHeld::Missing {
-                for output in &outputs {
-                    if let Output::Disk(Command::Trim { through }) = output {
-                        env.trace(format_args!("{host:?} gives up shard {shard}'s log through {through}"));
-                        env.log_given_up.insert(shard, *through);
-                    }
-                }
+            if let Some(map) = &self.map {
+                hosted.check_kept_log(self.member, map, &outputs, env);
             }
             hosted.check(shard, env);
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
@@ -547,6 +546,26 @@ impl Hosted {
             }
         }
         outputs
+    }
+
+    /// While the backup has no rows, neither holder may trim what a former holder could need.
+    fn check_kept_log(&mut self, me: Member, map: &ClusterMap, outputs: &[Output], env: &Env) {
+        let ReplicaReport { shard, epoch, rows, rebuild, committed, .. } = self.report;
+        let pair = map.placement(shard).newest().filter(|pair| pair.epoch == epoch && pair.third.is_none());
+        let lacks_rows = match pair {
+            Some(pair) if pair.primary == me => rebuild.is_some_and(|it| it.phase != RebuildPhase::Replaying),
+            Some(pair) => pair.backup == Some(me) && rows == RowsHeld::Missing,
+            None => false,
+        };
+        if !lacks_rows || env.unclaimed_logs.contains(&(shard, epoch)) {
+            self.unclaimed = committed.index;
+        }
+        for output in outputs {
+            if let Output::Disk(Command::Trim { through }) = output {
+                let is_due = !lacks_rows || *through <= self.unclaimed;
+                assert!(is_due, "spent: server {} gives up shard {shard}'s log through {through}", me.server);
+            }
+        }
     }
 
     /// Does what the replica asks. Returns whether it is to be kept.
@@ -621,9 +640,8 @@ impl Hosted {
                     self.former = Some(FormerCopy::new(shard, tip, self.disk.fs_mut().clone(), &self.queue));
                     self.replica.note_former(Some(tip));
                 }
-                Output::Supersede(_) => _ = env.superseded.insert(shard),
                 // Nothing in a simulated cluster would read those files again.
-                Output::SetAside | Output::SupersedeRemains => {}
+                Output::SetAside | Output::Supersede(_) | Output::SupersedeRemains => {}
                 Output::CopyAside(revision) => self.replica.note_copy_aside(revision, true),
                 Output::GoBack => return false,
                 Output::Retire => {

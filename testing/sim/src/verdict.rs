@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embank_placement::{Change, Pair, ReplicaReport, RowsHeld, ServerState};
-use embank_replica::{Headroom, Replica};
+use embank_placement::{Change, Pair, ReplicaReport, ServerState};
+use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_shard::Shard;
 use embank_wire::{RetentionCounts, ServerId, TableInfo, ThirdRole};
@@ -186,8 +186,6 @@ impl World {
 
     /// An operator is needed only if a disk lost data and its partner restarted before the repair. Even
     /// then the best remaining copy has all that was acknowledged, and the oracle goes on insisting on it.
-    ///
-    /// The one exception is a stated limit: an earlier failure had left a single whole copy, and that was on the harmed disk.
     fn accept_losses(&mut self) {
         if let Some(shard) = (0..self.map.settings.shards).find(|&shard| self.is_lost(shard)) {
             assert!(
@@ -196,29 +194,8 @@ impl World {
                 self.describe()
             );
             self.env.trace(format_args!("{}", self.describe()));
-            if self.has_lost_last_whole_copy(shard) {
-                self.env.count("losses of a last whole copy", 1);
-                self.expect_loss();
-            }
             self.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(shard) }));
         }
-    }
-
-    /// Whether the shard's second copy was given up before a disk was harmed, and nothing that is left makes up for it.
-    ///
-    /// During a rebuild that copy is the old holder's rows together with the new backup's log. Either may have gone.
-    fn has_lost_last_whole_copy(&self, shard: u32) -> bool {
-        let reports =
-            || (0..self.servers.len()).filter_map(|it| self.replica(it, shard)).map(Replica::report);
-        let are_rows_gone = self.superseded_before_harm.contains(&ShardId(shard))
-            && reports().all(|it| it.rows == RowsHeld::Missing || it.tip.index.0 == 0);
-        let is_log_gone = self.log_given_up_before_harm.get(&ShardId(shard)).is_some_and(|&through| {
-            let lacks_entry = |it: ReplicaReport| {
-                it.tip.index < through || (it.rows == RowsHeld::Missing && it.base.index >= through)
-            };
-            reports().all(lacks_entry)
-        });
-        are_rows_gone || is_log_gone
     }
 
     fn are_all_up(&self) -> bool {

@@ -1,13 +1,13 @@
 //! The cluster, and the loop that runs it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, Member, Placement, RowsHeld, Standing};
 use embank_replica::Replica;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{Catalog, ClusterId, LogIndex, ServerId, TableInfo, Time};
+use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
 
 use crate::env::{Counters, Env, Event, Input};
 use crate::hosts::{Host, host_number};
@@ -32,10 +32,6 @@ pub struct World {
     pub(crate) has_harmed_disk: bool,
     /// Every shard had three whole copies at that moment, so one more disk may.
     pub(crate) may_harm_second_disk: bool,
-    /// What [`Env::superseded`] held when a disk was harmed, in a cluster that tolerates one loss.
-    pub(crate) superseded_before_harm: BTreeSet<ShardId>,
-    /// The same for [`Env::log_given_up`].
-    pub(crate) log_given_up_before_harm: BTreeMap<ShardId, LogIndex>,
 }
 
 impl World {
@@ -51,8 +47,6 @@ impl World {
             paused: BTreeMap::new(),
             has_harmed_disk: false,
             may_harm_second_disk: false,
-            superseded_before_harm: BTreeSet::new(),
-            log_given_up_before_harm: BTreeMap::new(),
             map,
             env,
         };
@@ -198,10 +192,6 @@ impl World {
     pub(crate) fn forget_healed_harm(&mut self) {
         if self.is_fully_replicated() {
             self.has_harmed_disk &= self.has_hidden_damage();
-            self.env.superseded.clear();
-            self.superseded_before_harm.clear();
-            self.env.log_given_up.clear();
-            self.log_given_up_before_harm.clear();
         }
     }
 

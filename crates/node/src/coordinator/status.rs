@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use embank_placement::{
-    ClusterMap, Culprit, Member, Placement, RowsHeld, ServerEntry, ServerState, Standing,
+    ClusterMap, Culprit, FullDisk, Member, Placement, RowsHeld, ServerEntry, ServerState, Standing,
 };
 use embank_rows::ShardId;
 use embank_wire::ServerId;
@@ -57,6 +57,7 @@ impl Coordinator {
             warnings: [
                 Vec::from_iter(loss_warnings(&map)),
                 self.refusals.recent(),
+                self.full_disk_warnings(),
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
                 Vec::from_iter(self.third_holder_warning()),
@@ -81,6 +82,23 @@ impl Coordinator {
             tables: map.catalog.tables.clone(),
             initialized: !map.is_blank(),
         }
+    }
+
+    fn full_disk_warnings(&self) -> Vec<String> {
+        let warning = |FullDisk { server, keeps_log_for }| {
+            let full = format!(
+                "The disk of server {server} is full, so its shards refuse writes until it has room or they have been \
+                 copied elsewhere: free some disk, or add a server."
+            );
+            match Vec::from_iter(keeps_log_for.iter().map(ToString::to_string)).join(", ") {
+                dead if dead.is_empty() => full,
+                dead => format!(
+                    "{full} It keeps a log that is a second copy together with the disk of server {dead}: bring that \
+                     server back or, if it is gone for good, run `embank forget`."
+                ),
+            }
+        };
+        self.placement.lock().full_disks().into_iter().map(warning).collect()
     }
 
     fn room_warning(&self) -> Option<String> {
@@ -146,7 +164,8 @@ impl Coordinator {
             };
             match standing {
                 Standing::Relieved(culprit, left) => warnings.push(format!(
-                    "{} Other servers take its shards if they have room, and it is tried again in {} s.",
+                    "{} Other servers take its shards if they have room, and it is tried again in {} s. Training waits \
+                     for it until they have been copied.",
                     fault(culprit),
                     left.as_secs()
                 )),

@@ -29,8 +29,8 @@ pub struct Placement {
     pub lacks_room: bool,
     /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
     pub from_scratch: bool,
-    /// The backup lacks room, and another server may have rows that its log carries on from. So the primary keeps that
-    /// log until writes need its room: without it, those rows can only be replaced.
+    /// The shard is not fully replicated, and another server may have rows that its log carries on from. So while the
+    /// backup has no rows, both holders keep that log, even on a full disk: with those rows it is the second copy.
     pub keeps_log: bool,
     /// The primary of the epoch before, if the active one came by a [switch](Self::switch) and its holders are not yet
     /// known to have its first entry. Until they hear of it, that epoch goes on.

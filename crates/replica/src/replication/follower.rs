@@ -191,9 +191,6 @@ impl Follower {
         core.primary_memory_bytes = append.memory_bytes;
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
-            if core.has_rows() {
-                core.log.unshared_bytes = 0;
-            }
         }
         if append.released > core.log.base() {
             if !core.headroom.disk {

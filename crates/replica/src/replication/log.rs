@@ -31,8 +31,9 @@ pub(crate) struct Log {
     /// Another replica with rows has, or had, the log up to here. What follows is not trimmed, and a
     /// new backup takes all of it: with that replica's rows it makes up the shard.
     pub anchor: LogIndex,
-    /// About the bytes logged since both holders last had the rows. All that a restart finds count.
-    pub unshared_bytes: u64,
+    /// The last entry that was too large for one message.
+    pub last_large: LogIndex,
+    whole_entry_bytes: usize,
     /// The bytes appended since the process started.
     pub appended_bytes: u64,
     pub disk_waits: WaitTimer,
@@ -59,7 +60,7 @@ pub(crate) fn record_bytes(record: &Record) -> usize {
 }
 
 impl Log {
-    pub fn new(found: &Recovered) -> Self {
+    pub fn new(found: &Recovered, config: &ReplicaConfig) -> Self {
         let position = |(epoch, index): (Epoch, LogIndex)| Position { epoch, index };
         let (base, tip) = (position(found.base), position(found.last));
         let starts =
@@ -69,7 +70,8 @@ impl Log {
             saved: tip.index,
             committed: found.committed,
             anchor: base.index,
-            unshared_bytes: found.log_bytes,
+            last_large: LogIndex(0),
+            whole_entry_bytes: config.whole_entry_bytes,
             appended_bytes: 0,
             disk_waits: WaitTimer::default(),
             recent: VecDeque::new(),
@@ -102,7 +104,9 @@ impl Log {
     pub fn append(&mut self, record: Record) {
         self.outline.extend(Position { epoch: record.epoch, index: record.index });
         self.appended_bytes += record_bytes(&record) as u64;
-        self.unshared_bytes += record_bytes(&record) as u64;
+        if record.payload.len() > self.whole_entry_bytes {
+            self.last_large = record.index;
+        }
         self.recent_bytes += record_bytes(&record);
         self.recent.push_back(record);
         self.unwritten += 1;
@@ -135,7 +139,7 @@ impl Log {
             self.syncs.push_back(self.last_sync);
             out.disk(Command::Sync { ticket: self.appended_bytes });
         }
-        self.disk_waits.note(now, self.saved < self.tip(), self.saved);
+        self.disk_waits.note(now, self.saved < self.tip(), self.saved, self.last_large);
     }
 
     pub fn handle_synced(&mut self, ticket: u64) {
@@ -177,7 +181,7 @@ impl Log {
         while let Some(record) = self.recent.pop_back_if(|record| record.index > index) {
             self.recent_bytes -= record_bytes(&record);
         }
-        self.saved = self.saved.min(index);
+        (self.saved, self.last_large) = (self.saved.min(index), self.last_large.min(index));
         for sync in &mut self.syncs {
             sync.through = sync.through.min(index);
         }
@@ -281,7 +285,7 @@ mod tests {
 
     /// A log of three entries whose sync is under way, of which the last two are then replaced.
     fn rewritten(meanwhile: impl FnOnce(&mut Log, &mut Outbox)) -> (Log, Outbox) {
-        let mut log = Log::new(&Recovered::default());
+        let mut log = Log::new(&Recovered::default(), &ReplicaConfig::default());
         let mut out = Outbox { shard: ShardId(0), outputs: VecDeque::new(), stats: Default::default() };
         (1..=3).for_each(|index| log.append(record(1, index)));
         log.flush(Time(0), Durability::Disk, &mut out);

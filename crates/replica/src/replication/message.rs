@@ -90,7 +90,7 @@ pub(crate) struct Append {
     pub digest: Option<(LogIndex, u64)>,
     /// For a follower that lags, or lately did: the least memory of the primary's rows, which its own will come to. Otherwise 0.
     pub memory_bytes: u64,
-    /// A follower without rows may trim its log up to here, because writes need the room or nobody needs that log.
+    /// A follower without rows may trim its log up to here, because nobody needs that log.
     pub released: LogIndex,
 }
 

@@ -8,7 +8,6 @@ pub(crate) mod follower;
 mod fragments;
 pub(crate) mod grants;
 pub(crate) mod interrupted;
-pub(crate) mod kept_log;
 mod lag;
 pub(crate) mod log;
 pub(crate) mod mending;

@@ -17,7 +17,6 @@ use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 use crate::Core;
 use crate::replication::copy::Copying;
 use crate::replication::interrupted::InterruptedCopies;
-use crate::replication::kept_log::KeptLog;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
 use crate::replication::progress::Progress;
@@ -26,9 +25,6 @@ use crate::storage::state::OtherCopy;
 
 /// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
 const LEASE_TRUSTED: u32 = 9;
-
-/// The most failure timeouts for which an archive that leads waits to be relieved by its backup.
-const RELIEF_TIMEOUTS: u32 = 8;
 
 /// After so many failure timeouts without a turn, a primary goes on under a new mark.
 const PAUSE_TIMEOUTS: u32 = 2;
@@ -42,7 +38,6 @@ pub(crate) struct Primary {
     is_spread: bool,
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
-    began: Time,
     /// When it last had a turn.
     ran_at: Time,
     /// The last reading of our clock and of the wall clock, and whether that has leapt since the last turn.
@@ -52,9 +47,8 @@ pub(crate) struct Primary {
     backup: Option<Progress>,
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
-    /// See [`Placement::keeps_log`].
-    keeps_log: bool,
-    own_log: KeptLog,
+    /// The map says that no other server can have rows to go with the log. See [`Placement::keeps_log`].
+    is_log_unclaimed: bool,
     /// It had the rows when it joined. If it loses them, the coordinators soon end the epoch.
     third: Option<Progress>,
     learner: Option<Progress>,
@@ -92,15 +86,13 @@ impl Primary {
             is_active: false,
             is_spread,
             start: None,
-            began: core.now,
             ran_at: core.now,
             clocks: None,
             has_clock_leapt: false,
             return_wait: ReturnWait::new(may_return, core),
             backup,
             is_backup_log_only: false,
-            keeps_log: false,
-            own_log: KeptLog::default(),
+            is_log_unclaimed: false,
             third,
             learner: None,
             awaits_learner: false,
@@ -112,7 +104,7 @@ impl Primary {
     /// Takes in what can change within an epoch.
     pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
         (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
-        self.keeps_log = placement.keeps_log;
+        self.is_log_unclaimed = !placement.fully_replicated && !placement.keeps_log;
         self.return_wait.note_map(placement.awaits_return);
         if self.is_backup_log_only {
             // A log that starts at the beginning would give it the rows.
@@ -215,33 +207,25 @@ impl Primary {
         }
     }
 
-    /// Lets each holder trim what it no longer keeps for an absent server.
+    /// Lets each holder trim what no absent server needs.
+    ///
+    /// While the backup has no rows, the log since another server last had them is a second copy together with that
+    /// server's disk. So it stays even if writes are refused for its room, unless the map says that there is no such server.
     fn release_logs(&mut self, core: &mut Core) {
         let Some(backup) = self.backup.as_mut().filter(|backup| backup.rows == RowsHeld::Missing) else {
             if !self.return_wait.keeps_log(core) {
                 core.log.anchor = core.log.committed;
             }
-            (core.log.unshared_bytes, self.own_log) = Default::default();
-            if let Some(backup) = &mut self.backup {
-                (backup.kept_log, backup.released) = Default::default();
-            }
+            self.backup.iter_mut().for_each(|backup| backup.released = LogIndex(0));
             return;
         };
-        if self.is_backup_log_only && !self.keeps_log && !core.headroom.disk {
+        let is_unclaimed = self.is_log_unclaimed;
+        planted!(Bug::GivesUpKeptLog, let is_unclaimed = true);
+        // With room to spare it stays all the same, since it may yet help a salvage.
+        if is_unclaimed && (!core.headroom.disk || core.state.pauses_loads()) {
             core.log.anchor = core.log.committed;
         }
-        // A healthy shard's log may be as long. So it is not what fills the disk, and giving it up would not help.
-        let rows_bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
-        if core.log.unshared_bytes < core.config.min_log_bytes.max(rows_bytes / 2) {
-            (self.own_log, backup.kept_log) = Default::default();
-            return;
-        }
-        self.own_log.note_disk(core.now, core.headroom.disk);
-        if self.own_log.is_given_up() {
-            core.log.anchor = core.log.committed;
-        }
-        backup.kept_log.note_disk(core.now, backup.headroom.disk);
-        if backup.kept_log.is_given_up() {
+        if is_unclaimed && !backup.headroom.disk {
             // If we crash, the backup's log must still carry on from our disk.
             backup.released = match core.settings.durability {
                 Durability::Memory => core.state.saved(),
@@ -301,12 +285,10 @@ impl Primary {
 
     /// Whether a primary that is an archive should load its rows. If the backup has some, it only passes on its log and
     /// is then relieved, which spares its server's memory.
-    pub fn needs_own_rows(&self, core: &Core) -> bool {
-        core.now >= self.began + core.settings.failure_timeout * RELIEF_TIMEOUTS
-            || self
-                .backup
-                .as_ref()
-                .is_none_or(|it| it.sent().is_some() && (it.rows == RowsHeld::Missing || it.is_archive))
+    pub fn needs_own_rows(&self) -> bool {
+        let cannot_relieve =
+            |it: &Progress| it.rows == RowsHeld::Missing || it.is_archive || it.has_unreadable_rows;
+        self.backup.as_ref().is_none_or(|it| it.sent().is_some() && cannot_relieve(it))
     }
 
     /// Whether the rows hold all that any primary has acknowledged.
@@ -334,7 +316,7 @@ impl Primary {
             || self.holders().chain(&self.learner).any(|it| it.lag.throttles_writes(core) && is_moving(it))
     }
 
-    /// Refuses if any holder is short of memory or disk. Its [kept log](KeptLog) then makes way for the next try.
+    /// Refuses if any holder is short of memory or disk.
     pub fn check_headroom(&self, core: &Core) -> Result<(), Refusal> {
         let backup = self.backup.iter().map(|backup| {
             let memory = backup.headroom.memory || self.is_backup_log_only;
@@ -349,11 +331,6 @@ impl Primary {
                 return Err(Refusal::Full(Full::Memory(server)));
             }
             if !disk {
-                match &self.backup {
-                    Some(backup) if backup.member.server == server => backup.kept_log.give_up(),
-                    _ if server == core.me.server => self.own_log.give_up(),
-                    _ => {}
-                }
                 return Err(Refusal::Full(Full::Disk(server)));
             }
         }
@@ -363,11 +340,9 @@ impl Primary {
     /// Refuses the rows of a restore or an import while any holder keeps its disk for other writes.
     pub fn check_room_for_loads(&self, core: &Core) -> Result<(), Refusal> {
         if let Some(holder) = self.holders().find(|it| it.pauses_loads) {
-            holder.kept_log.give_up();
             return Err(Refusal::Full(Full::Disk(holder.member.server)));
         }
         if core.state.pauses_loads() {
-            self.own_log.give_up();
             return Err(Refusal::Full(Full::Disk(core.me.server)));
         }
         Ok(())

@@ -11,7 +11,6 @@ use embank_wire::{Epoch, LogIndex, Time};
 use crate::replication::copy::{ArchiveSize, Copier, Copying};
 use crate::replication::estimate::Estimator;
 use crate::replication::fragments;
-use crate::replication::kept_log::KeptLog;
 use crate::replication::lag::Lag;
 use crate::replication::log::{LogCursor, record_bytes};
 use crate::replication::mending::Mender;
@@ -66,7 +65,6 @@ pub(crate) struct Progress {
     pub lag: Lag,
     pub estimator: Estimator,
     pub cursor: LogCursor,
-    pub kept_log: KeptLog,
     /// See [`Append::released`].
     pub released: LogIndex,
     copier: Copier,
@@ -118,7 +116,6 @@ impl Progress {
             lag: Lag::new(core),
             estimator: Estimator::default(),
             cursor: LogCursor::default(),
-            kept_log: KeptLog::default(),
             released: LogIndex(0),
             copier,
             mender: Mender::default(),
@@ -212,7 +209,8 @@ impl Progress {
             }
         }
         self.mender.advance(self.member.server, self.epoch, core);
-        self.wait_timer.note(core.now, self.silent_since.or(self.unsaved_since).is_some(), self.saved);
+        let is_owed = self.silent_since.or(self.unsaved_since).is_some();
+        self.wait_timer.note(core.now, is_owed, self.saved, core.log.last_large);
         self.estimator.update(core.now, self.work_left(core));
         core.wake_by(self.due);
     }

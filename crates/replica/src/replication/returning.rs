@@ -75,7 +75,7 @@ impl ReturnWait {
 
     /// Whether the log since the last whole epoch is still wanted for a server that has yet to become the learner.
     pub fn keeps_log(&self, core: &Core) -> bool {
-        self.is_restarting && !self.has_run_out(core) && core.headroom.disk && !core.state.pauses_loads()
+        self.is_restarting && !self.has_run_out(core)
     }
 
     /// Whether the server that takes the former holder's place should get no rows now. Call it in each turn.

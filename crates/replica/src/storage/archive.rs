@@ -44,7 +44,7 @@ pub(crate) enum Base {
 pub(crate) struct ArrivingBase {
     /// `None` until the first block has come. It lists the blocks so far.
     pub manifest: Option<Manifest>,
-    bytes: u64,
+    pub bytes: u64,
     /// The open extent ends once so many bytes have come.
     extent_ends_at: u64,
     logged_before: u64,

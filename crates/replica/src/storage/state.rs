@@ -66,6 +66,8 @@ pub(crate) struct AppliedState {
     rows: Rows,
     /// The position of the manifest on disk. The log after it is needed for a restart.
     saved: LogIndex,
+    /// The rows are those that were found at the start, and have not been whole in memory since.
+    is_inherited: bool,
     /// The size of the log that was found at the start.
     inherited_bytes: u64,
     /// How many bytes had been logged, `inherited_bytes` included, at the manifest from which the rows last began.
@@ -147,6 +149,7 @@ impl AppliedState {
             save_config: config.save_config(),
             rows: Rows::Missing,
             saved: LogIndex(0),
+            is_inherited: true,
             inherited_bytes: found.log_bytes,
             logged_at_start: 0,
             queue: SaveQueue::default(),
@@ -169,6 +172,17 @@ impl AppliedState {
         matches!(self.rows, Rows::Archived(_))
     }
 
+    /// See [`embank_placement::ReplicaReport::is_unread`].
+    pub fn is_unread(&self) -> bool {
+        self.is_inherited && !self.is_archive() && self.held() == RowsHeld::Loading
+    }
+
+    /// How much of an archive's next base has arrived.
+    pub fn next_base_bytes(&self) -> u64 {
+        let Rows::Archived(Archive { arriving: Some(base), .. }) = &self.rows else { return 0 };
+        base.bytes
+    }
+
     /// Frees the rows' memory and keeps only their files, or else loads them again.
     pub fn set_archived(&mut self, is_archived: bool, log: &Log, out: &mut Outbox) {
         if is_archived == self.is_archive() {
@@ -182,7 +196,9 @@ impl AppliedState {
             Rows::Archived(Archive { base: Base::Whole { logged_before, .. }, .. }) => *logged_before,
             _ => self.logged_at_start,
         };
+        let is_inherited = self.is_inherited && has_rows;
         self.discard(out);
+        self.is_inherited = is_inherited;
         self.rows = match (is_archived, has_rows) {
             (true, true) => Rows::Archived(Archive::new(Base::Unread { starts_at_first_entry })),
             (true, false) => Rows::Archived(Archive::new(Base::Missing)),
@@ -309,6 +325,7 @@ impl AppliedState {
         (self.rows, self.saved, self.stale) = (rows, LogIndex(0), self.outstanding);
         (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at, self.unreadable_since) =
             Default::default();
+        self.is_inherited = false;
         self.expected.clear();
     }
 
@@ -431,6 +448,7 @@ impl AppliedState {
         }
         if let Rows::Present { shard, caught_up, .. } = &mut self.rows {
             *caught_up |= applied == last || (shard.is_consistent() && log.is_in_memory(applied.next()));
+            self.is_inherited &= !*caught_up;
         }
         applied < last && !is_stopped
     }
@@ -782,7 +800,7 @@ impl AppliedState {
                 if let Some(position) = self.queue.handle_saved(out) {
                     planted!(Bug::TrimsArchiveEarly, let position = archive.arriving.as_ref().and_then(|it| it.manifest.as_ref()).map_or(position, |it| it.consistent_at));
                     archive.adopt_arrived();
-                    self.saved = position;
+                    (self.saved, self.is_inherited) = (position, false);
                 }
             }
             Completion::NoRoom => self.replace_arriving_base(None, out),

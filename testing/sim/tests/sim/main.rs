@@ -9,6 +9,7 @@ mod former_rows;
 mod interrupted_copies;
 mod jobs;
 mod joining;
+mod kept_copies;
 mod loads;
 mod no_room;
 mod old_map;

@@ -94,3 +94,45 @@ fn forty_random_seeds_with_little_memory_keep_the_promises() {
             > 5
     );
 }
+
+/// Three servers with archives, each of which uses `percent` of its budget. Returns the budget too.
+fn three_with_archives(seed: u64, percent: u64) -> (World, u64) {
+    let mut world = World::new(Plan::calm(seed, 3, 9).with_third_holder(ThirdRole::Archive));
+    world.run_for(Duration::from_secs(20));
+    let budget = (0..3).map(|server| world.memory_bytes(server)).max().unwrap() * 100 / percent;
+    (0..3).for_each(|server| world.inject(Fault::SetMemoryBudget(server, budget)));
+    world.run_for(Duration::from_secs(1));
+    (world, budget)
+}
+
+#[test]
+fn an_archive_without_the_memory_for_its_rows_stands_in_as_it_is() {
+    for fault in [Fault::Stop(0, Stop::Kill), Fault::Leave(0)] {
+        map_seeds(SEEDS, |seed| {
+            let (mut world, budget) = three_with_archives(seed, 88);
+            let is_full = |world: &World| (1..3).any(|server| world.memory_bytes(server) >= budget);
+            world.inject(fault.clone());
+            assert!(!world.run_until(Duration::from_secs(15), is_full), "a server filled up");
+            // The one that restarts has the archive's place in no map.
+            world.inject(Fault::Stop(1, Stop::Kill));
+            world.inject(Fault::Start(Host::Server(1)));
+            assert!(!world.run_until(Duration::from_secs(5), is_full), "a server filled up at its start");
+            world.inject(Fault::Start(Host::Server(0)));
+            assert!(!world.run_until(Duration::from_secs(30), is_full), "a server filled up at the return");
+            assert!(world.has_three_copies() && world.updates_lost() == (0, 0), "{}", world.describe());
+            world.finish();
+        });
+    }
+}
+
+#[test]
+fn a_server_that_starts_keeps_no_more_unwanted_copies_in_memory_than_fit() {
+    let (mut world, budget) = three_with_archives(0, 88);
+    world.inject(Fault::Leave(0));
+    world.run_for(Duration::from_secs(12));
+    world.inject(Fault::Kill(Host::Coordinator(0)));
+    world.inject(Fault::Start(Host::Server(0)));
+    world.run_for(Duration::from_secs(3));
+    assert!(world.memory_bytes(0) <= budget * 11 / 10, "{} of {budget}", world.memory_bytes(0));
+    world.finish();
+}
