@@ -140,7 +140,7 @@ We first meant to keep just the copies that can be recalled. But a full server s
 **The attack** found no loss. In 11 trials on real servers a learner's or a former third's disk was full. In 8 of them one holder was destroyed, or both were killed, within 2.1 s of that or of the former third's start, and its files stayed. In the other 3 they went. Every row was right afterwards, with the third as the only holder left.
 No loss fell between the verdict and the deletion.
 
-It did find [a loop](../../tests/known_issues/cases/cluster/third_holder_is_copied_again_and_again.py), which is open. If the log that a copy has to keep outgrows the disk, the files go and the same server is chosen again at once: 16 times in 50 s at worst, with 11 times the shard's rows sent.
+It did find [a loop](../bugs/storage/third-holder-was-copied-without-end.md), since fixed. If the log that a copy has to keep outgrows the disk, the files go and the same server is chosen again at once: 16 times in 50 s at worst, with 11 times the shard's rows sent.
 That is still the smaller evil. In one pair of runs with three shards and one tight disk, the earlier build refused writes until the trainer gave up. This one deleted a copy once, held a write up for at most 0.9 s, and became whole.
 
 **At 75% of the memory,** which the sizing guide allows, twelve simulated servers with 48 shards and archives lost each of eleven pairs. Every shard had three holders again within 5 s, and the fullest server used 88% to 92%.

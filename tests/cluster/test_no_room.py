@@ -4,7 +4,6 @@ import contextlib
 import os
 import shutil
 import signal
-import time
 from pathlib import Path
 from typing import Any
 
@@ -197,21 +196,30 @@ def test_a_degraded_shard_refuses_writes_until_no_server_needs_its_log(tmp_path:
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "degraded", "the shard is degraded")
         add(20)
         disk = Path(f"/proc/{primary.pid}/root{primary.data}")
-        with (disk / "clutter").open("wb") as clutter:
-            os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (40 << 20))
-        wait_until(lambda: "the disk is full" in primary.log.read_text(), "the disk is full")
+
+        def is_full() -> bool:
+            log = primary.log.read_text()
+            return log.rfind("the disk is full") > log.rfind("there is room again")
+
+        def stays_full() -> bool:
+            """The server first gives back the room that it can spare."""
+            with (disk / "clutter").open("ab") as clutter, contextlib.suppress(OSError):
+                more = shutil.disk_usage(disk).free - (40 << 20)
+                os.posix_fallocate(clutter.fileno(), clutter.tell(), more)
+            return within(1, is_full) and not within(1, lambda: not is_full())
+
+        wait_until(stays_full, "the disk is full")
         with pytest.raises(embank.UpdatesLost, match="embank forget"):
             add(1)
-        assert f"together with the disk of server {dead}" in str(cluster.status()["warnings"])
-        assert "there is room again" not in primary.log.read_text()
+        assert is_full() and f"with the disk of server {dead}" in str(cluster.status()["warnings"])
         if remedy == "forget":
             assert f"embank forget {cluster.address} {dead}" in cluster.run("status")
             cluster.run("forget", dead)
-            assert within(2, lambda: "there is room again" in primary.log.read_text())
+            assert within(2, lambda: not is_full())
         else:
             holder.start()
-            wait_until(lambda: "there is room again" in primary.log.read_text(), "it has caught up")
-            assert not (holder.data / "former-0").exists()
+            wait_until(lambda: not is_full(), "it has caught up")
+            assert "keeping a replica's old rows" not in holder.log.read_text()
         add(30)
         assert set(table.read(ids[::100])[0].flat) == {51}
 

@@ -466,7 +466,9 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
-    targets.retain(|&member| is_target(map, monitor, member) && is_free(member));
+    targets.retain(|&member| {
+        is_target(map, monitor, member) && is_free(member) && !monitor.keeps_overflowing(member)
+    });
     let ranked = [false, true].map(|is_archive| {
         let mut ranked = targets.clone();
         ranked.sort_by_key(|&it| {

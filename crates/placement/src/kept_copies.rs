@@ -66,9 +66,11 @@ pub(crate) fn log_claimants<'a>(
 /// it is to have.
 pub(crate) fn check(before: &ClusterMap, next: &ClusterMap, monitor: &Monitor) {
     for ((shard, was), is) in before.placements().zip(&next.shards).filter(|((_, was), is)| was != is) {
-        let sound = sound_holders(next, monitor, shard, was);
-        let had = next.count_machines(sound.iter().map(|it| it.server)).min(next.settings.holders());
         let Some(pair) = is.newest() else { continue };
+        let mut sound = sound_holders(next, monitor, shard, was);
+        // A broken link between two followers matters once either has to lead.
+        sound.retain(|&it| !monitor.is_link_broken(pair.primary, it));
+        let had = next.count_machines(sound.iter().map(|it| it.server)).min(next.settings.holders());
         let log = monitor.replica(pair.primary, shard);
         let has_rows = |member: &Member| {
             let fits =

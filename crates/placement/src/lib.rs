@@ -30,6 +30,7 @@ mod map_pace;
 mod map_relay;
 mod marks;
 mod monitor;
+mod overflows;
 mod planted_bugs;
 mod reachability;
 mod repair;

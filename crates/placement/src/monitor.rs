@@ -32,6 +32,7 @@ use crate::map::{
     ClusterMap, Contact, Incarnation, Member, Pair, Placement, Position, ServerEntry, ServerState,
 };
 use crate::marks::{CommitMark, CommitMarks};
+use crate::overflows::Overflows;
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report, RowsHeld};
 use crate::slow_servers::{SlowServers, Standing};
@@ -87,6 +88,7 @@ pub(crate) struct Monitor {
     /// The memory that each shard's rows took when a primary last had them all.
     known_sizes: BTreeMap<ShardId, u64>,
     slow_servers: SlowServers,
+    overflows: Overflows,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
     /// When another coordinator was last the leader.
@@ -147,6 +149,7 @@ impl Monitor {
             marks: CommitMarks::default(),
             last_words: CommitMarks::default(),
             slow_servers: SlowServers::new(timeout, now),
+            overflows: Overflows::default(),
             listening_since: now,
             stood_by: now,
             suspected: now,
@@ -213,6 +216,7 @@ impl Monitor {
             };
             self.last_words.add(&Vec::from_iter(marks.filter(held)));
             self.slow_servers.handle_restart(holder.server);
+            self.overflows.handle_restart(holder.server);
             self.first_returns.entry(holder.server).or_insert(report.member.incarnation);
         }
         if let Entry::Occupied(first) = self.first_returns.entry(report.member.server)
@@ -238,6 +242,7 @@ impl Monitor {
             previous.filter(|_| report.disk_full).map_or(self.now, |heard| heard.had_disk_space);
         report.replicas.retain(|replica| replica.shard.0 < map.settings.shards);
         report.replicas.sort_by_key(|replica| replica.shard);
+        self.overflows.handle_report(self.now, map, &report);
         if previous.is_none_or(|heard| !self.is_fresh(heard) || report.is_news_since(&heard.report)) {
             self.note_news();
         }
@@ -753,6 +758,11 @@ impl Monitor {
             && !self.is_unfit(member)
             && !self.failed_partners(member).any(|other| self.is_link_broken(member, other))
             && self.now >= self.servers[&member.server].since + self.timeout * PROBATION_TIMEOUTS
+    }
+
+    /// Whether copies have lately filled its disk, more than once.
+    pub fn keeps_overflowing(&self, member: Member) -> bool {
+        self.overflows.is_waiting(self.now, member.server)
     }
 
     pub fn is_link_broken(&self, one: Member, other: Member) -> bool {

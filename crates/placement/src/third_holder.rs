@@ -149,6 +149,7 @@ fn places(
     monitor.reports().map(|report| report.member).filter(move |&member| {
         map.is_running(member)
             && !map.servers[&member.server].drained
+            && !monitor.keeps_overflowing(member)
             && map.is_apart_from(member, pair.members())
             && space.has_room_in_role(
                 map,

@@ -18,6 +18,8 @@ use rustix::time::{ClockId, clock_gettime};
 const SHARD_BYTES: u64 = 1000;
 const INIT: Change = Change::Init { cluster: ClusterId(1), third_holder: None };
 
+type Adjustment = Box<dyn Fn(u32, &mut ReplicaReport)>;
+
 struct Cluster {
     coordinator: Coordinator,
     /// The running servers, with their machines.
@@ -45,7 +47,7 @@ struct Cluster {
     unreachable: BTreeSet<u32>,
     is_store_down: bool,
     /// Changes every report of a replica, given its server.
-    adjust: Box<dyn Fn(u32, &mut ReplicaReport)>,
+    adjust: Adjustment,
 }
 
 fn member(server: u32) -> Member {
@@ -1759,4 +1761,25 @@ fn a_slow_primary_whose_reports_are_late_keeps_its_copy() {
         cluster.tick();
     }
     assert!(led.iter().all(|&shard| cluster.map().shards[shard].members().any(|it| it == member(0))));
+}
+
+#[test]
+fn a_copy_that_keeps_filling_its_disk_is_tried_more_and_more_seldom() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let third = 3 - holders_of_first(&cluster).iter().sum::<u32>();
+    cluster.adjust = Box::new(move |server, it| {
+        it.learner = it.learner.map(|(learner, _)| (learner, FollowerStatus::Behind));
+        if server == third {
+            it.rows = RowsHeld::Missing;
+        }
+    });
+    cluster.change(TOLERATE_TWO).unwrap();
+    let mut tries_after = |seconds| {
+        for _ in 0..seconds {
+            cluster.disk_bytes = BTreeMap::from_iter((cluster.copies_on(third) > 0).then_some((third, 0)));
+            cluster.run(1);
+        }
+        cluster.learners
+    };
+    assert_eq!([50, 200, 200].map(&mut tries_after), [2, 3, 4]);
 }

@@ -28,7 +28,7 @@ use embank_shard::{FetchWait, LogEntry, Shard};
 use embank_store::{Completion, Purpose, Recovered};
 use embank_wire::control::GradientHolder;
 use embank_wire::status::ExpiryLag;
-use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
+use embank_wire::{Epoch, JobId, LogIndex, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
 
 use crate::interface::Outbox;
 pub use crate::interface::{ConnectionId, MemoryShare, Output, ReplicaConfig, ReplicaStats, ReserveReply};
@@ -266,8 +266,7 @@ impl Replica {
         let Some(placement) = saved.shards.get(core.out.shard.0 as usize) else { return };
         core.has_archives = saved.settings.third_holder.is_some();
         // A backup that has rows, and no room for them, is an archive that stands in.
-        let stands_in =
-            |it| placement.log_only_backup() == Some(it) && core.state.held() == RowsHeld::Loading;
+        let stands_in = |it| placement.log_only_backup() == Some(it) && core.has_rows_to_load();
         if placement
             .members()
             .any(|it| it.server == core.me.server && (placement.is_archive(it) || stands_in(it)))
@@ -389,6 +388,9 @@ impl Replica {
                     primary.followers().for_each(|progress| progress.cursor.handle_records(from, &records));
                 }
             }
+            Completion::LogDamaged { from, .. } => {
+                core.state.handle_damaged_log(from, &mut core.log, &mut core.out)
+            }
             other => core.state.handle_extents(now, other, &core.config, &mut core.out),
         }
     }
@@ -455,7 +457,7 @@ impl Replica {
             Role::Idle => {
                 core.log.disk_waits.note(now, false, core.log.saved, core.log.last_large);
                 // Nobody has reserved memory for a copy that the map does not name. It may have been an archive.
-                if core.has_archives && !core.headroom.memory && core.state.held() == RowsHeld::Loading {
+                if core.has_archives && !core.headroom.memory && core.has_rows_to_load() {
                     core.state.set_archived(true, &core.log, &mut core.out);
                 }
                 core.apply();
@@ -492,7 +494,8 @@ impl Replica {
         {
             core.wake_by(at);
         }
-        core.log.trim(unneeded.min(core.state.saved()).min(kept_after.unwrap_or(unneeded)), &mut core.out);
+        let needed_after = unneeded.min(kept_after.unwrap_or(unneeded)).max(core.log.damaged_through);
+        core.log.trim(needed_after.min(core.state.saved()), &mut core.out);
         let applied = core.state.applied().unwrap_or(unneeded);
         core.log.evict(unneeded.min(applied), core.queue_limit(core.config.recent_bytes));
     }
@@ -799,6 +802,11 @@ impl Core {
     /// The bound on one of the queues, which would be `configured` with memory to spare.
     fn queue_limit(&self, configured: usize) -> usize {
         configured.min((self.share.queue_bytes / 4).max(MIN_QUEUE_BYTES))
+    }
+
+    /// A new replica is loading too, until its first turn.
+    fn has_rows_to_load(&self) -> bool {
+        self.state.held() == RowsHeld::Loading && self.log.tip() > LogIndex(0)
     }
 
     fn has_rows(&self) -> bool {

@@ -15,3 +15,5 @@ So a log under 128 MiB, or under half the size of the rows, always stays.
 loses updates after one fault where this takes two. A backup that had discarded its rows, and then trimmed its log, starts empty after a restart and reports its old files as damaged.
 
 **The tests.** `either_holder_of_a_degraded_shard_...` in `crates/replica/tests/pair.rs`, and `test_a_degraded_shards_log_gives_way_to_writes`.
+
+**Since undone,** because [it lost acknowledged updates](full-disk-gave-up-the-second-copy.md).

@@ -17,3 +17,5 @@ The shard stayed down, and nothing forked by itself. Epoch 9 began with the `acc
 The checker now also expects a loss if the cluster has no third holders, a replica without rows trimmed its log on a full disk before the other disk was harmed, and no server has the last trimmed entry in its log or its rows.
 
 **Test.** `old_rows_and_a_new_backups_log_outlive_the_primary_unless_that_log_gave_way_to_writes` stages it. Without the full disk, the same faults must lose nothing.
+
+**Since undone.** The fault was [the product's](../storage/full-disk-gave-up-the-second-copy.md), and the checker again insists on every update.

@@ -10,3 +10,5 @@
 **Fix.** The checker expects a loss only if the cluster has no third holders, a server dropped a whole copy of that shard before the disk was harmed, and no server has any rows of it.
 
 **Test.** The seed now draws another run, so `the_checker_allows_for_the_loss_of_the_only_whole_copy_that_crashes_and_a_full_disk_have_left` stages this one.
+
+**Since undone.** The fault was [the product's](../storage/full-disk-gave-up-the-second-copy.md), and the checker again insists on every update.

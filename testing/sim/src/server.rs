@@ -88,6 +88,7 @@ pub(crate) struct Hosted {
     checked: LogIndex,
     /// What was committed when its log was last of no use to an absent server.
     unclaimed: LogIndex,
+    backup_lacked_rows: bool,
     epochs: Epochs,
     tier: Option<TieredReplica>,
 }
@@ -340,6 +341,7 @@ impl Process {
                 is_ready: true,
                 checked: LogIndex(0),
                 unclaimed: LogIndex(0),
+                backup_lacked_rows: false,
                 epochs,
                 tier: TieredReplica::new(env),
             },
@@ -548,7 +550,7 @@ impl Hosted {
         outputs
     }
 
-    /// While the backup has no rows, neither holder may trim what a former holder could need.
+    /// While the backup has no rows, neither holder may trim what a former holder could need and read.
     fn check_kept_log(&mut self, me: Member, map: &ClusterMap, outputs: &[Output], env: &Env) {
         let ReplicaReport { shard, epoch, rows, rebuild, committed, .. } = self.report;
         let pair = map.placement(shard).newest().filter(|pair| pair.epoch == epoch && pair.third.is_none());
@@ -557,12 +559,15 @@ impl Hosted {
             Some(pair) => pair.backup == Some(me) && rows == RowsHeld::Missing,
             None => false,
         };
-        if !lacks_rows || env.unclaimed_logs.contains(&(shard, epoch)) {
+        let is_damaged = self.replica.stats().files_damaged > 0;
+        // It may have heard of a commit and of the next epoch in one turn.
+        let lacked_rows = std::mem::replace(&mut self.backup_lacked_rows, lacks_rows);
+        if !(lacks_rows && lacked_rows) || is_damaged || env.unclaimed_logs.contains(&(shard, epoch)) {
             self.unclaimed = committed.index;
         }
         for output in outputs {
             if let Output::Disk(Command::Trim { through }) = output {
-                let is_due = !lacks_rows || *through <= self.unclaimed;
+                let is_due = *through <= self.unclaimed;
                 assert!(is_due, "spent: server {} gives up shard {shard}'s log through {through}", me.server);
             }
         }

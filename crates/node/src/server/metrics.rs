@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use embank_placement::{ClusterMap, CoordinatorId, Member};
+use embank_rows::ShardId;
 use embank_store::{Purpose, ReadCounts};
 use embank_wire::RoundTimes;
 use parking_lot::Mutex;
@@ -52,7 +53,6 @@ const PER_SHARD: &[PerShard] = &[
     (Counter, "embank_digests_mismatched", "Results that differed.", |it| it.stats.digests_mismatched),
     (Counter, "embank_saved_bytes", "Bytes of rows written to extents.", |it| it.stats.bytes_saved),
     (Counter, "embank_scrubbed_bytes", "Read back from the disk and found sound.", |it| it.stats.bytes_scrubbed),
-    (Counter, "embank_damaged_files", "Files found damaged, and written anew.", |it| it.stats.files_damaged),
     (Counter, "embank_copied_bytes", "Rows sent to new replicas.", |it| it.stats.bytes_copied),
     (Counter, "embank_resumed_copies", "Interrupted copies that went on.", |it| it.stats.copies_resumed),
     (Counter, "embank_logged_bytes", "Added to the log.", |it| it.stats.bytes_logged),
@@ -68,6 +68,8 @@ pub(super) struct ServerMetrics {
     work_us: AtomicU64,
     /// For rows in use, and for walks.
     disk_reads: Mutex<[ReadCounts; 2]>,
+    /// It outlasts each replica, since a damaged one may be deleted before the next scrape.
+    damaged_files: Mutex<BTreeMap<ShardId, u64>>,
     connections_refused: AtomicU64,
     last_refusal: Mutex<Option<Instant>>,
     has_caught_up: AtomicBool,
@@ -95,6 +97,7 @@ impl Default for ServerMetrics {
             round_times: Mutex::default(),
             work_us: 0.into(),
             disk_reads: Mutex::default(),
+            damaged_files: Mutex::default(),
             connections_refused: 0.into(),
             last_refusal: Mutex::default(),
             has_caught_up,
@@ -113,6 +116,11 @@ impl ServerMetrics {
 
     pub fn note_dialled(&self, by: CoordinatorId, failure: Option<String>) {
         self.dials.lock().insert(by, failure);
+    }
+
+    /// A count of 0 only has the shard listed.
+    pub fn count_damaged_files(&self, shard: ShardId, files: usize) {
+        *self.damaged_files.lock().entry(shard).or_default() += files as u64;
     }
 
     pub fn count_rounds(&self, times: &RoundTimes) {
@@ -220,6 +228,13 @@ impl Observable for Server {
 
         describe_rounds(metrics.round_times(), page)?;
 
+        let damaged = metrics.damaged_files.lock().clone();
+        page.family(
+            Counter,
+            ("embank_damaged_files", "Files found damaged, and written anew."),
+            "shard",
+            damaged,
+        )?;
         let summaries: Vec<_> = self.all_replicas().iter().map(|hosted| hosted.summary()).collect();
         PER_SHARD.iter().try_for_each(|&(kind, name, help, value)| {
             page.family(kind, (name, help), "shard", summaries.iter().map(|it| (it.report.shard, value(it))))

@@ -31,6 +31,8 @@ pub(crate) struct Log {
     /// Another replica with rows has, or had, the log up to here. What follows is not trimmed, and a
     /// new backup takes all of it: with that replica's rows it makes up the shard.
     pub anchor: LogIndex,
+    /// Some entry up to here cannot be read. So nobody can catch up from before, and they all go once the rows are saved.
+    pub damaged_through: LogIndex,
     /// The last entry that was too large for one message.
     pub last_large: LogIndex,
     whole_entry_bytes: usize,
@@ -70,6 +72,7 @@ impl Log {
             saved: tip.index,
             committed: found.committed,
             anchor: base.index,
+            damaged_through: LogIndex(0),
             last_large: LogIndex(0),
             whole_entry_bytes: config.whole_entry_bytes,
             appended_bytes: 0,
@@ -175,6 +178,7 @@ impl Log {
         self.outline = LogOutline::empty_after(base);
         self.forget_after(LogIndex(0));
         (self.saved, self.committed, self.anchor) = (base.index, base.index, base.index);
+        self.damaged_through = LogIndex(0);
     }
 
     fn forget_after(&mut self, index: LogIndex) {
@@ -225,6 +229,8 @@ pub(crate) struct LogCursor {
     asked: Option<LogIndex>,
     /// The most that it asks for at once, if that is more than a batch.
     pub max_bytes: usize,
+    /// Its owner has no way round a damaged entry, which is then an error of the disk.
+    pub needs_every_entry: bool,
 }
 
 impl LogCursor {
@@ -254,7 +260,10 @@ impl LogCursor {
         let batch_bytes = config.batch_bytes.max(self.max_bytes.min(config.recent_bytes / 4));
         if self.asked.is_none() && from < on_disk_only && self.fetched_bytes <= batch_bytes {
             self.asked = Some(from);
-            out.disk(Command::Read { from, max_bytes: batch_bytes });
+            out.disk(match self.needs_every_entry {
+                true => Command::Read { from, max_bytes: batch_bytes },
+                false => Command::TryRead { from, max_bytes: batch_bytes },
+            });
         }
         record
     }
@@ -265,6 +274,11 @@ impl LogCursor {
             self.fetched_bytes += records.iter().map(record_bytes).sum::<usize>();
             self.fetched.extend(records.iter().cloned());
         }
+    }
+
+    /// Whether it waits for the entries `from` there. If those are damaged, it reads no more from the disk.
+    pub fn has_asked(&self, from: LogIndex) -> bool {
+        self.asked == Some(from)
     }
 
     fn forget(&mut self) {

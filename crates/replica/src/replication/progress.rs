@@ -136,7 +136,7 @@ impl Progress {
 
     fn start_session(&mut self, core: &mut Core) {
         self.session = core.next_serial();
-        self.phase = Phase::Probing { gap: FIRST_PROBE_GAP };
+        (self.phase, self.cursor) = (Phase::Probing { gap: FIRST_PROBE_GAP }, LogCursor::default());
         self.due = core.now;
     }
 
@@ -228,6 +228,9 @@ impl Progress {
 
     fn stream(&mut self, reads_waiting: u64, core: &mut Core) {
         self.cursor.max_bytes = core.share.reading_bytes();
+        // Our rows can stand in for the entries that they have applied.
+        let applied = core.state.shard().map(|shard| shard.applied());
+        self.cursor.needs_every_entry = self.sent() >= applied || applied.is_none();
         let stamp = LeaseStamp { sent: core.now, reads: core.reads, lease: self.lease(core) };
         let mut wants_answer = core.now >= self.due || self.reads_covered < reads_waiting;
         wants_answer |= self.large_batch.take_if(|end| Some(*end) <= core.state.applied()).is_some();

@@ -5,6 +5,7 @@
 //! the disk removes the older base, and the log is trimmed to where the scan began. The folder is thus always that of a
 //! stopped replica, and loading it is an ordinary restart.
 //!
+//! A base that a restart finds is read through once, since the status counts it as a copy only then.
 //! Checksums show only that the files are as they were written. So an archive also asks to be loaded now and then, which
 //! shows that they still give rows, and has it compare digests with the primary.
 

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use embank_placement::RowsHeld;
 use embank_planted::planted;
 use embank_shard::{FetchWait, Loader, LogEntry, SaveConfig, Saver, Shard, ShardConfig};
-use embank_store::{Command, Completion, Manifest, Recovered};
+use embank_store::{Command, Completion, Damaged, Manifest, Recovered};
 use embank_wire::{LogIndex, Time};
 
 use crate::interface::{MemoryShare, Outbox, ReplicaConfig};
@@ -66,7 +66,7 @@ pub(crate) struct AppliedState {
     rows: Rows,
     /// The position of the manifest on disk. The log after it is needed for a restart.
     saved: LogIndex,
-    /// The rows are those that were found at the start, and have not been whole in memory since.
+    /// The rows are those that were found at the start, and have not all been read since.
     is_inherited: bool,
     /// The size of the log that was found at the start.
     inherited_bytes: u64,
@@ -174,7 +174,7 @@ impl AppliedState {
 
     /// See [`embank_placement::ReplicaReport::is_unread`].
     pub fn is_unread(&self) -> bool {
-        self.is_inherited && !self.is_archive() && self.held() == RowsHeld::Loading
+        self.is_inherited && self.held() == RowsHeld::Loading
     }
 
     /// How much of an archive's next base has arrived.
@@ -514,6 +514,11 @@ impl AppliedState {
         }
         if let Rows::Archived(archive) = &mut self.rows {
             archive.note_time(now, self.settings.shard, config);
+            // A base that was found at the start is read once, since it counts as a copy only then.
+            let has_base = matches!(archive.base, Base::Whole { .. }) && archive.arriving.is_none();
+            if self.is_inherited && has_base && self.outstanding == 0 {
+                self.command(Command::Load { bytes: config.batch_bytes }, out);
+            }
         }
         if let Rows::Archived(Archive { base: Base::Whole { bytes, .. }, scrub, .. }) = &mut self.rows
             && headroom.disk
@@ -673,6 +678,23 @@ impl AppliedState {
         }
     }
 
+    /// Notes that the log's entries `from` there cannot be read. Rows that still need them have to be copied anew.
+    /// Otherwise they were for a follower, which gets a copy once they have been trimmed.
+    pub fn handle_damaged_log(&mut self, from: LogIndex, log: &mut Log, out: &mut Outbox) {
+        out.stats.files_damaged += 1;
+        if self.cursor.has_asked(from) {
+            self.cursor = LogCursor::default();
+            if self.applied().is_some_and(|applied| applied < from) {
+                self.discard(out);
+            }
+        }
+        if let Rows::Present { shard, pacer, .. } = &mut self.rows {
+            pacer.repair(Damaged::Log);
+            log.damaged_through = shard.applied();
+            log.anchor = log.anchor.max(shard.applied());
+        }
+    }
+
     /// Takes the answer to a command on extents.
     pub fn handle_extents(
         &mut self,
@@ -803,6 +825,7 @@ impl AppliedState {
                     (self.saved, self.is_inherited) = (position, false);
                 }
             }
+            Completion::Loaded(blocks) => self.is_inherited &= !blocks.is_empty(),
             Completion::NoRoom => self.replace_arriving_base(None, out),
             Completion::Scrubbed(Ok(bytes)) => {
                 out.stats.bytes_scrubbed += bytes as u64;

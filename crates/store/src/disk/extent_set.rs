@@ -15,6 +15,7 @@ use crate::{ExtentDirectory, ExtentId, ExtentPlace, Fs};
 #[derive(Default)]
 pub(super) struct ExtentSet {
     pub directory: ExtentDirectory,
+    pub was_found_damaged: bool,
     has_manifest: bool,
     /// As in the manifest.
     listed: Vec<(ExtentId, ExtentFile)>,
@@ -36,7 +37,7 @@ impl ExtentSet {
         let next_serial = extent::serials(fs)?.into_iter().max().map_or(0, |last| last + 1);
         let mut set = Self { first_unlisted: next_serial, next_serial, ..Self::default() };
         let found = match Manifest::read(fs).and_then(|found| check_sizes(fs, found)) {
-            Err(error) if is_damage(&error) => return Ok((set, None)),
+            Err(error) if is_damage(&error) => return Ok((Self { was_found_damaged: true, ..set }, None)),
             result => result?,
         };
         let (manifest, files) = found.unzip();

@@ -87,6 +87,14 @@ pub enum Command {
         /// Exceeded only by a single record.
         max_bytes: usize,
     },
+    /// As [`Self::Read`], for one who can do without the records. Damage then completes with
+    /// [`Completion::LogDamaged`], and is no error.
+    TryRead {
+        /// The first record wanted.
+        from: LogIndex,
+        /// Exceeded only by a single record.
+        max_bytes: usize,
+    },
     /// Discards the extents and the log, durably.
     Reset {
         /// The record that the new, empty log follows.
@@ -148,6 +156,13 @@ pub enum Completion {
         /// Empty if `from` has been trimmed or lies past the end.
         records: Vec<Record>,
     },
+    /// Some of those records are corrupt. The log has gone on to a new file, so that theirs can be trimmed.
+    LogDamaged {
+        /// As in the command.
+        from: LogIndex,
+        /// Which file, and how.
+        damage: String,
+    },
     /// The blocks are written, and the manifest, if there was one, is durable.
     Saved,
     /// The disk is too full, and nothing was written. The same command may be tried again.
@@ -178,6 +193,8 @@ pub struct Recovered {
     /// The manifest, if it is sound and its extents are there. Without one, only a log that starts at index 1
     /// gives the rows.
     pub manifest: Option<Manifest>,
+    /// There is a manifest, but it is damaged, or one of its extents is missing or has the wrong length.
+    pub is_manifest_damaged: bool,
     /// Why the disk cannot be trusted. It then appears empty, but its files stay for an operator to look at
     /// until a command needs their place.
     pub damage: Option<String>,
@@ -283,6 +300,7 @@ impl<F: Fs> Disk<F> {
                     self.log.as_ref().map(|log| log.read(&mut self.fs, from, max_bytes)).transpose()?;
                 return Ok(Some(Completion::Records { from, records: records.unwrap_or_default() }));
             }
+            Command::TryRead { from, max_bytes } => return self.try_read(from, max_bytes),
             Command::Reset { after } => self.reset(after)?,
             Command::Save(save) => return self.save(&save, config.reserve_bytes).map(Some),
             Command::SaveToMakeRoom { save, more_bytes } => {
@@ -417,6 +435,16 @@ impl<F: Fs> Disk<F> {
         Ok(Completion::Saved)
     }
 
+    fn try_read(&mut self, from: LogIndex, max_bytes: usize) -> io::Result<Option<Completion>> {
+        match (self.run(Command::Read { from, max_bytes }), &mut self.log) {
+            (Err(error), Some(log)) if is_damage(&error) => {
+                log.leave_damaged_file(&mut self.fs)?;
+                Ok(Some(Completion::LogDamaged { from, damage: error.to_string() }))
+            }
+            (result, _) => result,
+        }
+    }
+
     fn scrub(&mut self) -> io::Result<Completion> {
         let Some(log) = &mut self.log else { return Ok(Completion::Scrubbed(Ok(0))) };
         let checked = self.scrub.step(&mut self.fs, &self.extents, log);
@@ -459,5 +487,6 @@ fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
         recovered.committed = recovered.committed.max(manifest.consistent_at);
     }
     tip::remove(fs)?;
-    Ok((log, extents, Recovered { manifest, ..recovered }))
+    let is_manifest_damaged = extents.was_found_damaged;
+    Ok((log, extents, Recovered { manifest, is_manifest_damaged, ..recovered }))
 }

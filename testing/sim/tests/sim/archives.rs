@@ -205,3 +205,42 @@ fn a_third_holder_changes_its_role_without_a_stall() {
         assert!(world.take_longest_wait() < seconds(0.2));
     });
 }
+
+/// Only a load or a restart reads the files of a shard that is idle and seldom scrubbed.
+fn rot_unseen(prefix: &'static str, scenario: impl Fn(&mut World, usize) + Sync) {
+    let unscrubbed = |plan: &mut Plan| {
+        archived(plan);
+        plan.replica.scrub_period = seconds(1e6);
+    };
+    stage(3, unscrubbed, |world, _, archive| {
+        let log = |world: &World| world.replica(archive, 0).unwrap().report();
+        wait(world, |world| {
+            log(world).base.index.0 > 0 && log(world).tip.index.0 > log(world).base.index.0 + 5
+        });
+        (0..3).for_each(|worker| world.inject(Fault::HangTrainers(worker, true)));
+        world.run_for(seconds(3.0));
+        world.inject(Fault::Rot(archive, prefix));
+        scenario(world, archive);
+    });
+}
+
+#[test]
+fn damage_in_its_log_does_not_stop_the_server_of_an_archive_that_loads() {
+    rot_unseen("log", |world, archive| {
+        world.inject(Fault::Change(Change::SetThirdHolder(Some(ThirdRole::Copy))));
+        assert!(!world.run_until(seconds(5.0), |world| !world.is_running(archive)), "the server stopped");
+    });
+}
+
+#[test]
+fn a_restarted_archive_reads_its_base_before_it_counts_as_a_copy() {
+    rot_unseen("extent", |world, archive| {
+        world.inject(Fault::Stop(archive, Stop::Clean));
+        world.inject(Fault::Start(Server(archive)));
+        wait(world, |world| {
+            let report = world.replica(archive, 0).unwrap().report();
+            assert!(report.is_unread || report.rows == RowsHeld::Missing, "a damaged base counts");
+            report.rows == RowsHeld::Missing
+        });
+    });
+}

@@ -96,7 +96,8 @@ fn replace_ailing_holder(seed: u64, third: Option<ThirdRole>, place: usize, ail:
         (0..5).all(|shard| !world.holders(shard).contains(&ailing))
     });
     world.run_for(seconds(1.0));
-    assert!(trains(&mut world, 3.0));
+    // At this pace an archive's base is slower than the log, so writes wait for it.
+    assert!(third == Some(ThirdRole::Archive) || trains(&mut world, 3.0));
     // Or its back-off would outlast the wait for an even cluster.
     world.inject(Fault::Stop(ailing, Stop::Kill));
     world.finish();
@@ -120,4 +121,21 @@ fn a_slow_or_full_holder_stays_until_another_server_has_its_rows() {
 #[should_panic(expected = "sound copies")]
 fn dropping_it_sooner_is_caught() {
     embank_planted::with(Bug::SpendsCopies, || replace_ailing_holder(0, None, 1, AILMENTS[0]));
+}
+
+#[test]
+fn a_primary_whose_kept_log_is_damaged_keeps_its_rows_and_sends_those() {
+    let unscrubbed = |plan: &mut Plan| {
+        never_whole(plan);
+        plan.replica.scrub_period = seconds(1e6);
+    };
+    stage(3, unscrubbed, |world, primary, away| {
+        begin_rebuild(world, away);
+        world.inject(Fault::Rot(primary, "log"));
+        world.inject(Fault::Start(Server(away)));
+        wait(world, |world| {
+            assert!(world.is_running(primary), "the only whole copy's server stopped");
+            world.is_fully_replicated()
+        });
+    });
 }

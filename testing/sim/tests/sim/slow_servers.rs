@@ -176,8 +176,8 @@ fn no_update_is_lost_if_the_healthy_side_dies_before_the_slow_one_is_replaced() 
         let mut job = Job::start_with(seed, 4, |plan| plan.replica.copy_bytes_per_s = 200);
         let [slow, healthy] = job.world.holders(0)[..] else { panic!("no pair") };
         job.afflict(slow, Ailment::Disk(0.3));
-        wait(&mut job.world, |world| !world.holders(0).contains(&slow));
-        assert!(job.run(1.0) > 0.0 && !job.world.map().shards[0].fully_replicated);
+        wait(&mut job.world, |world| world.holders(0)[1] == slow && world.holders(0).len() == 3);
+        assert!(job.run(1.0) > 0.0 && job.world.holders(0)[..2] == [healthy, slow]);
         job.world.inject(Fault::Harm(healthy, embank_sim::DiskFault::Replace));
         job.run(20.0);
         assert!(job.run(10.0) > 0.0);

@@ -60,6 +60,15 @@ fn run_disk(
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
     }
+    if found.is_manifest_damaged {
+        tracing::error!(
+            shard = shard.0,
+            "a manifest or an extent is damaged, so the rows must come from another copy"
+        );
+    }
+    server
+        .metrics
+        .count_damaged_files(shard, usize::from(found.damage.is_some() || found.is_manifest_damaged));
     let hosted = HostedReplica::start(server.clone(), shard, found, queue, disk.directory());
     let mut former = FormerKeeper::start(server, &hosted, None)?;
     server.replicas.write().insert(shard, Some(hosted.clone()));
@@ -162,13 +171,21 @@ fn run_requests(
             server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
         }
         for completion in &completions {
-            if let Completion::ExtentDamaged(damage) = completion {
-                tracing::error!(
+            match completion {
+                Completion::ExtentDamaged(damage) => tracing::error!(
                     shard = hosted.shard.0,
                     damage,
                     "a file is damaged, so the rows must come from another copy"
-                );
+                ),
+                Completion::LogDamaged { damage, .. } => tracing::error!(
+                    shard = hosted.shard.0,
+                    damage,
+                    "the log is damaged, so whoever needs it gets a copy of the rows"
+                ),
+                Completion::Scrubbed(Err(_)) => {}
+                _ => continue,
             }
+            server.metrics.count_damaged_files(hosted.shard, 1);
         }
         if let Some(revision) = to_copy {
             let is_kept = copy_aside(server, hosted.shard);
