@@ -54,8 +54,8 @@ def prune_checkpoints(url: Url, *, keep: int) -> list[int]:
 
     It also removes the files that no remaining checkpoint needs. It refuses to leave a damaged checkpoint in
     place of a sound one. A job's save holds only its model's tables, so the latest checkpoint of every other
-    table is kept too. So is each table's latest finished save at a `tables_url`, until you delete its file
-    `saved-NUMBER`.
+    table is kept too. So are saves that are under way, each table's latest finished save at a `tables_url`,
+    and its latest `save_tables`. To prune those, delete their files `saved-*` or `saving-*` first.
 
     Some checkpoints are kept for one more day, such as the last one before a table was dropped, so that a
     scheduled prune cannot remove rows that you are about to restore. To prune those at once, delete the files

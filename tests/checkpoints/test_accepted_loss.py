@@ -80,6 +80,7 @@ def test_it_does_so_too_if_the_first_after_the_loss_is_a_jobs_save(cluster: Clus
     cluster.run("accept-loss", 0)
     with embank.connect(cluster.address) as client:
         embank.torch.save_tables(embank.torch.Embedding(open_table(client)), url)
+    (url / "saved-tables-2").unlink()
     cluster.run("checkpoint", url, "--keep", 1)
     assert [it.id for it in embank.list_checkpoints(url)] == [1, 3]
 

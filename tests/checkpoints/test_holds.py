@@ -65,6 +65,7 @@ def test_a_dropped_tables_checkpoint_stays_though_a_jobs_save_has_followed_it(cl
     client.checkpoint(tmp_path)
     save_ads(client, tmp_path)
     end_holds(tmp_path)
+    (tmp_path / "saved-tables-2").unlink()
     client.drop_table("other")
     assert left_by_a_timer(client, tmp_path) == [1, 3]
 

@@ -20,6 +20,7 @@ import pytest
 import embank
 import embank.serving
 import embank.torch
+from embank.torch.saves._save_folder import SaveFolder
 from harness import NO_CACHE, Cluster, run_embank, wait_until
 from harness.faulty_s3 import FaultyS3
 from harness.process import PATIENCE_S
@@ -174,7 +175,9 @@ def test_verify_counts_as_a_restore_does(connect: Connect, shared: Path, count: 
 def test_a_prune_keeps_each_tables_latest_finished_save(connect: Connect, tmp_path: Path) -> None:
     root, url = filled(filled(connect(None), 1), 2, "users"), tmp_path / "rows"
     finished = save(root, tmp_path / "ads", tables_url=str(url))
-    embank.torch.save_tables(embank.torch.Embedding(root.table("ads")), url)  # As a killed save leaves.
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(SaveFolder, "finish", lambda *_: 1 / 0)
+        save(root, tmp_path / "ads", tables_url=str(url))
     for _ in range(3):
         save(root, tmp_path / "users", "users", tables_url=str(url))
     assert prune_a_day_later(url, keep=2) == [3]
@@ -340,3 +343,47 @@ def test_a_damaged_manifest_opens_no_url_to_another_namespace(connect: Connect, 
     with pytest.raises(embank.Conflict, match="a URL of its own"):
         embank.serving.publish(tmp_path, [stranger.table("ads")])
     embank.serving.publish(tmp_path, [own.table("ads")])
+
+
+@pytest.mark.parametrize("tables_url", [None, "s3://bucket/backups"])
+def test_a_timer_spares_the_rows_of_a_save_that_is_under_way(
+    connect: Connect, s3: FaultyS3, tables_url: str | None
+) -> None:
+    root, timer, folder = filled(connect(None), 1), connect(None), "s3://bucket/saves"
+    url = tables_url or f"{folder}/tables"
+    with held_up(s3, "PUT", "save-000001.json", lambda: save(root, folder, tables_url=tables_url)):
+        timer.checkpoint(url)
+        assert embank.prune_checkpoints(url, keep=1) == []
+    filled(root, 2).restore(embank.saves(folder)[-1], overwrite=True)
+    assert values(root) == [1] * 200 and not [it for it in s3.objects if "saving-" in it]
+
+
+def test_backups_push_out_no_frameworks_save(connect: Connect, tmp_path: Path) -> None:
+    root = filled(connect(None), 1)
+    for _ in range(3):
+        embank.torch.save_tables(embank.torch.Embedding(root.table("ads")), tmp_path)
+    for _ in range(3):
+        root.checkpoint(tmp_path)
+    assert embank.prune_checkpoints(tmp_path, keep=2) == [1, 4]
+
+
+def test_a_team_that_keeps_rolling_back_fails_no_backup(
+    connect: Connect, s3: FaultyS3, tmp_path: Path
+) -> None:
+    root, team, url = filled(connect(None), 1), filled(connect("exp"), 2), "s3://bucket/saved"
+    root.checkpoint(url)
+    team.checkpoint(tmp_path)
+
+    def roll_back(method: str, key: str, stage: str) -> None:
+        if (method, stage) == ("POST", "before") and "shard-00000" in key:
+            team.restore(tmp_path, overwrite=True)
+
+    filled(team, 5)
+    s3.fault = roll_back
+    assert list(filled(root, 3).checkpoint(url).tables) == ["ads"]
+    s3.fault = lambda *_: None
+    s3.objects = {key: it for key, it in s3.objects.items() if "restoring" not in key}
+    embank.prune_checkpoints(url, keep=1)
+    filled(team, 4)
+    root.restore(url, overwrite=True)
+    assert values(connect(None)) == [3] * 200 and values(connect("exp")) == [2] * 200

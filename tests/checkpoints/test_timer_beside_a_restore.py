@@ -179,6 +179,7 @@ def test_a_prune_spares_a_checkpoint_with_tables_that_are_yet_to_be_restored(
                 open_table(target, name)
         if first == "it saves":
             embank.torch.save_tables(embank.torch.Embedding(target.table("ads")), url)
+            (url / "saved-tables-2").unlink()
         else:
             target.checkpoint(url)
         target.checkpoint(url)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -15,7 +16,7 @@ import embank
 from embank import _save_order
 from embank.torch import resume, save
 from embank.torch.saves import _save_folder, _save_lock, _save_writer
-from harness import wait_until
+from harness import Cluster, wait_until
 
 roll_back = partial(resume, tables="roll back")
 
@@ -40,6 +41,32 @@ def test_a_roll_back_on_another_cluster_leaves_the_latest_dense_save_to_its_job(
             resume(tmp_path, job.state, tables="skip ahead")
     with program(client, "ads") as job:
         assert resume(tmp_path, job.state, tables="skip ahead")["step"] == 2
+
+
+def test_so_does_one_on_a_copy_of_the_clusters_disks(tmp_path):
+    saves, copy = tmp_path / "saves", Cluster(tmp_path / "copy", servers=1, shards=1)
+    with Cluster(tmp_path / "own", servers=1, shards=1) as own, embank.connect(own.address) as client:
+        with program(client, "ads") as job:
+            first, _ = (step_and_save(job, saves, step, keep=3) for step in (1, 2))
+        own.kill_all()
+        for node, twin in zip(own.coordinators + own.servers, copy.coordinators + copy.servers, strict=True):
+            shutil.copytree(node.data, twin.data)
+        own.start_all()
+        with copy, embank.connect(copy.address) as other, program(other, "ads") as job:
+            roll_back(first, job.state)
+            job.train("ads")
+        with program(client, "ads") as job:
+            assert roll_back(saves, job.state)["step"] == 2
+            roll_back(first, job.state)
+        assert steps_in(saves) == [2, 1], "on its own cluster it takes effect at once"
+
+
+def test_but_a_local_cluster_on_another_port_is_no_copy(tmp_path):
+    with embank.local(tmp_path / "data") as client, program(client, "ads") as job:
+        first, _ = (step_and_save(job, tmp_path / "saves", step, keep=3) for step in (1, 2))
+    with embank.local(tmp_path / "data") as client, program(client, "ads") as job:
+        roll_back(first, job.state)
+    assert steps_in(tmp_path / "saves") == [2, 1]
 
 
 def test_so_does_one_that_restores_none_of_its_tables(client, tmp_path):

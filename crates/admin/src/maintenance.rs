@@ -24,6 +24,10 @@ const REMOVALS_AT_ONCE: usize = 64;
 
 /// With a checkpoint's number, the empty file that `embank.torch.save` leaves at a `tables_url` once it has finished.
 const SAVE_NOTE: &str = "saved-";
+/// The same for `embank.torch.save_tables`.
+const TABLES_NOTE: &str = "saved-tables-";
+/// Stands for either from before a job's checkpoint exists until its save has ended.
+pub(crate) const SAVING_NOTE: &str = "saving-";
 
 /// What a prune removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -239,7 +243,7 @@ fn remove_old(
         Choice::AllButLatest(keep, verify) => {
             let readable = Vec::from_iter(old.iter().flat_map(|it| &it.1));
             let strays = strays(readable.iter().copied());
-            let saved = of_finished_saves(location, keep, &readable, interrupted).map_err(refuse)?;
+            let saved = of_saves(location, keep, &readable, interrupted).map_err(refuse)?;
             let (mut first_kept, mut counted) = (old.len(), 0);
             while first_kept > 0 && counted < keep {
                 first_kept -= 1;
@@ -252,7 +256,7 @@ fn remove_old(
             kept.reverse();
             keep_unsuperseded(&mut old, &mut kept, &strays).map_err(refuse)?;
             for (id, checkpoint) in old.extract_if(.., |(id, _)| saved.contains(id)) {
-                tracing::warn!("checkpoint {id} stays, since a finished save needs it");
+                tracing::warn!("checkpoint {id} stays, since a save needs it");
                 kept.push(checkpoint.map_err(refuse)?);
             }
             let (mut read, mut names) = (BTreeSet::new(), BTreeSet::new());
@@ -299,7 +303,9 @@ fn remove_old(
     let notes = BTreeSet::from_iter(pruned.checkpoints.iter().map(|&id| manifest::damage_note(id)));
     let mut listed = location.list("")?.into_iter().filter(|file| {
         notes.contains(&file.name)
-            || save_note(&file.name).is_some_and(|it| pruned.checkpoints.contains(&it.0))
+            || [SAVE_NOTE, TABLES_NOTE, SAVING_NOTE]
+                .iter()
+                .any(|kind| save_note(&file.name, kind).is_some_and(|it| pruned.checkpoints.contains(&it.0)))
             || is_draft(&file.name) && file.modified.elapsed().is_ok_and(is_abandoned)
     });
     listed.try_for_each(|file| location.remove(&file.name))?;
@@ -313,41 +319,38 @@ fn is_draft(name: &str) -> bool {
 }
 
 /// A note's checkpoint, and the one that it lasts as long as. A roll-back to an earlier save adds `saved-ID-LATEST`.
-fn save_note(name: &str) -> Option<(u64, u64)> {
-    let numbers = name.strip_prefix(SAVE_NOTE)?;
+fn save_note(name: &str, kind: &str) -> Option<(u64, u64)> {
+    let numbers = name.strip_prefix(kind)?;
     let (id, latest) = numbers.split_once('-').unwrap_or((numbers, numbers));
     id.parse().ok().zip(latest.parse().ok())
 }
 
-/// The checkpoints that finished calls of `embank.torch.save` need. Later ones may be of saves that have failed.
+/// The checkpoints that jobs' saves need, whatever backups have followed them.
 ///
-/// In a save's subfolder `tables` its manifests name them. At a `tables_url` they are the latest `keep` with a note, and
-/// each table's latest with one.
-fn of_finished_saves(
+/// In a save's subfolder `tables` its manifests name them. Elsewhere they are the latest `keep` with each kind of note of a
+/// finished save, and each table's latest. A save that is under way has a day, or longer if no later one has its tables.
+fn of_saves(
     location: &Location,
     keep: usize,
     checkpoints: &[&Checkpoint],
     interrupted: fn() -> bool,
 ) -> Result<BTreeSet<u64>> {
-    let mut notes = Vec::from_iter(location.names()?.iter().filter_map(|name| save_note(name)));
-    notes.sort_unstable_by_key(|&(_, latest)| std::cmp::Reverse(latest));
-    let latest = BTreeSet::from_iter(notes.iter().map(|it| it.1));
-    let oldest_kept = latest.into_iter().rev().take(keep).next_back().unwrap_or(u64::MAX);
-    let mut needed = BTreeSet::from_iter(notes.iter().filter(|it| it.1 >= oldest_kept).map(|it| it.0));
-    let mut latest_of_table = BTreeMap::new();
-    for &(id, latest) in &notes {
-        let Some(checkpoint) = checkpoints.iter().find(|it| it.id == id) else {
-            // A manifest that cannot be read may be of any table.
-            needed.extend(is_out_of_reach(location, id).then_some(id));
-            continue;
-        };
-        for table in &checkpoint.tables {
-            // Without a namespace, only its id tells a table from another team's of the same name.
-            let unplaced = checkpoint.namespace.is_none().then_some((checkpoint.cluster, table.id));
-            if *latest_of_table.entry((&table.name, unplaced)).or_insert(latest) == latest {
-                needed.insert(id);
-            }
-        }
+    // Before the manifests of saves, since a save removes its note after it has added its manifest.
+    let files = location.list("")?;
+    let notes = |kind| Vec::from_iter(files.iter().filter_map(|it| save_note(&it.name, kind)));
+    let recent =
+        files.iter().filter(|it| it.modified.elapsed().unwrap_or_default() < manifest::ABANDONED_AFTER);
+    let mut needed = BTreeSet::from_iter(recent.filter_map(|it| Some(save_note(&it.name, SAVING_NOTE)?.0)));
+    needed.extend(latest_of_each_table(
+        location,
+        checkpoints,
+        [notes(SAVE_NOTE), notes(SAVING_NOTE)].concat(),
+    ));
+    for notes in [notes(SAVE_NOTE), notes(TABLES_NOTE)] {
+        let latest = BTreeSet::from_iter(notes.iter().map(|it| it.1));
+        let oldest_kept = latest.into_iter().rev().take(keep).next_back().unwrap_or(u64::MAX);
+        needed.extend(notes.iter().filter(|it| it.1 >= oldest_kept).map(|it| it.0));
+        needed.extend(latest_of_each_table(location, checkpoints, notes));
     }
     let url = location.path("");
     let Some(folder) = url.strip_suffix("/tables/").filter(|&it| it != "s3:/") else { return Ok(needed) };
@@ -368,6 +371,29 @@ fn of_finished_saves(
         }
     }
     Ok(needed)
+}
+
+/// Those of the `checkpoints` that have some table's latest of these [notes](save_note).
+fn latest_of_each_table(
+    location: &Location,
+    checkpoints: &[&Checkpoint],
+    mut notes: Vec<(u64, u64)>,
+) -> Vec<u64> {
+    notes.sort_unstable_by_key(|&(_, latest)| std::cmp::Reverse(latest));
+    let mut latest_of_table = BTreeMap::new();
+    notes.retain(|&(id, latest)| {
+        let Some(checkpoint) = checkpoints.iter().find(|it| it.id == id) else {
+            // A manifest that cannot be read may be of any table.
+            return is_out_of_reach(location, id);
+        };
+        let own = checkpoint.tables.iter().filter(|table| {
+            // Without a namespace, only its id tells a table from another team's of the same name.
+            let unplaced = checkpoint.namespace.is_none().then_some((checkpoint.cluster, table.id));
+            *latest_of_table.entry((table.name.clone(), unplaced)).or_insert(latest) == latest
+        });
+        own.count() > 0
+    });
+    notes.into_iter().map(|it| it.0).collect()
 }
 
 /// Whether a manifest that could not be read may be there and sound.

@@ -1,7 +1,8 @@
 //! Takes a checkpoint: a row file from every shard, and then the manifest.
 //!
 //! A table that is dropped meanwhile is left out. If another has taken its name, a further pass over the shards adds that
-//! one, and whatever else has changed since the pass before.
+//! one, and whatever else has changed since the pass before. If a namespace further down keeps doing that, the checkpoint
+//! goes without its table, and is partial.
 //!
 //! A shard adds one file to those of the latest checkpoint, with its changed rows and removed ids. It writes all its
 //! rows instead if:
@@ -32,6 +33,7 @@ use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, RowFile, SnapshotInfo, TableStats, TimeLags};
 use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo, frame};
 
+use crate::maintenance::SAVING_NOTE;
 use crate::ownership::readable;
 use crate::transfers::Transfers;
 use crate::{Error, Result};
@@ -44,6 +46,8 @@ const START_INTERVAL: Duration = Duration::from_millis(2);
 
 /// How many passes a checkpoint makes, while tables keep being replaced.
 const MAX_PASSES: usize = 16;
+/// After so many it goes without the tables of namespaces further down, since no team may keep it from being taken.
+const MAX_PASSES_FOR_OTHERS: usize = 4;
 
 /// How to take a checkpoint.
 #[derive(Clone, Copy, Debug, Default)]
@@ -225,7 +229,13 @@ impl Transfers {
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
-        let checkpoint = Checkpoint { is_partial: needed.is_some(), ..written? };
+        let (checkpoint, note) = (written?, format!("{SAVING_NOTE}{id}"));
+        // Once the lock is free, a backup may follow and prune while the job still writes its dense state.
+        match needed {
+            Some(_) => location.publish(&note, Default::default()).map(drop)?,
+            None if location.names()?.contains(&note) => location.remove(&note)?,
+            None => {}
+        }
         if checkpoint.publish(location, lock)? {
             return Ok(Some(checkpoint));
         }
@@ -434,7 +444,7 @@ impl Save<'_> {
         loop {
             let (checkpoint, dropped) = self.write_rows(created)?;
             if dropped.is_empty() {
-                return Ok(checkpoint);
+                return Ok(Checkpoint { is_partial: needs_all, ..checkpoint });
             }
             if let Some(name) = dropped.first().filter(|_| needs_all) {
                 return Err(Cause::TableDropped { table: Some(name.clone()) }.into());
@@ -443,9 +453,18 @@ impl Save<'_> {
             if catalog.history != self.catalog.history {
                 return Err(Error::HistoryChanged);
             }
-            let Some(name) = dropped.iter().find(|name| catalog.named(name).is_some()) else {
+            let replaced = dropped.iter().filter(|name| catalog.named(name).is_some());
+            let Some(name) = replaced.min_by_key(|name| name.contains('/')) else {
                 return Ok(checkpoint);
             };
+            if name.contains('/') && passes >= MAX_PASSES_FOR_OTHERS {
+                tracing::warn!(
+                    "checkpoint {} lacks the table {name:?}, which kept being replaced. A restore takes that from the \
+                     latest earlier checkpoint that has it, if there is one",
+                    self.id
+                );
+                return Ok(Checkpoint { is_partial: true, ..checkpoint });
+            }
             if passes == MAX_PASSES {
                 let why =
                     format!("table {name:?} kept being replaced while the checkpoint was taken: try again");

@@ -14,7 +14,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::{JobId, Pace, RowChunk, RowFile, SnapshotInfo, TransferReply, TransferRequest};
-use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Mark, Outage};
+use embank_wire::{Catalog, Cause, ClusterId, CoordinatorNames, History, LogIndex, Mark, Outage};
 
 use parking_lot::Mutex;
 
@@ -47,6 +47,7 @@ pub struct Transfers {
     pub(crate) pool: TaskPool,
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
+    coordinators: CoordinatorNames,
     paddings: BTreeMap<String, Option<Padding>>,
     saves_model: bool,
     num_embeddings: BTreeMap<String, u64>,
@@ -74,6 +75,7 @@ impl Transfers {
             pool,
             id: routes.cluster,
             shards: routes.primaries.len() as u32,
+            coordinators: if routes.is_local { Default::default() } else { routes.coordinators.clone() },
             paddings: BTreeMap::new(),
             saves_model: false,
             num_embeddings: BTreeMap::new(),
@@ -110,6 +112,11 @@ impl Transfers {
     /// Which cluster this is.
     pub fn cluster(&self) -> ClusterId {
         self.id
+    }
+
+    /// What tells it from a copy of its disks, which has the same id. A local cluster has none, since its port varies.
+    pub fn coordinators(&self) -> &CoordinatorNames {
+        &self.coordinators
     }
 
     /// Opens a location whose waits end by the same interrupts as these transfers. Call it on their thread.

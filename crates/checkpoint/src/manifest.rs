@@ -63,7 +63,7 @@ pub struct Checkpoint {
     pub tables: Vec<SavedTable>,
     /// One for each of the cluster's shards.
     pub shards: Vec<SavedShard>,
-    /// Whether it says nothing of the tables that it lacks: it has only one job's, or some were closed.
+    /// Whether it says nothing of the tables that it lacks: it has only one job's, or some could not be read.
     #[serde(rename = "is_of_job", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,
     /// The teams' tokens that its cluster had revoked.

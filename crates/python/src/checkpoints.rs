@@ -103,6 +103,10 @@ impl Transfers {
         Ok(self.0.get()?.cluster().0)
     }
 
+    fn coordinators(&self) -> PyResult<Vec<u32>> {
+        Ok(self.0.get()?.coordinators().checksums().into())
+    }
+
     fn verify_added(&self, py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
         let transfers = self.0.get()?;
         with_warnings(py, || transfers.verify_added(&open(url)?, checkpoint))

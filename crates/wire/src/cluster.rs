@@ -313,7 +313,7 @@ pub struct Routes {
     pub successors: Vec<(ShardId, u32)>,
     /// See [`Catalog::last_loss`].
     pub last_loss: History,
-    /// Whether `embank.local()` runs the cluster, which then ends with a program. Only a coordinator's watch tells that.
+    /// Whether `embank.local()` runs the cluster, which then ends with a program. Only a coordinator tells that.
     pub is_local: bool,
     /// From a coordinator: those of the servers that have joined it.
     pub coordinators: crate::CoordinatorNames,

@@ -70,6 +70,11 @@ impl CoordinatorNames {
         !new.is_empty()
     }
 
+    /// One for each address.
+    pub fn checksums(&self) -> &[u32] {
+        &self.checksums
+    }
+
     /// Whether the two have a coordinator in common.
     pub fn meet(&self, others: &Self) -> bool {
         self.checksums.iter().any(|it| others.checksums.contains(it))

@@ -131,7 +131,8 @@ pub(super) async fn serve_connection(
         };
         guard.present_answer(&mut answer, &coordinator.map().catalog);
         if let Some(routes) = answer.routes_mut() {
-            routes.coordinators = coordinator.routes.borrow().coordinators.clone();
+            let watched = coordinator.routes.borrow();
+            (routes.coordinators, routes.is_local) = (watched.coordinators.clone(), watched.is_local);
         }
         link.sender.queue(&answer)?;
         drop(answer);

@@ -230,7 +230,7 @@ class _Source:
 
     def note_going_on(self, client: embank.Client, names: Collection[str], steps_ahead: int) -> None:
         assert self._save is not None
-        cluster, saver = cluster_of(client), self._saver(client, steps_ahead)
+        cluster, saver = self._cluster(client), self._saver(client, steps_ahead)
         SaveFolder(self._url).note_move(self._listing, self._save, cluster, saver)
         announce_at_first_step(client, saver, cluster, self._listing, names)
 
@@ -238,11 +238,17 @@ class _Source:
         self, client: embank.Client, names: Collection[str], has_tables: bool, elsewhere: int | None
     ) -> None:
         assert self._save is not None
-        cluster, saver = cluster_of(client), self._saver(client, 0)
+        cluster, saver = self._cluster(client), self._saver(client, 0)
         SaveFolder(self._url).note_roll_back(
             self._save, cluster, saver, has_tables=has_tables, elsewhere=elsewhere
         )
         announce_at_first_step(client, saver, cluster, self._listing, names)
+
+    def _cluster(self, client: embank.Client) -> int:
+        """A copy of the disks of the cluster that saves here has that one's id, but counts as another."""
+        transfers, theirs = client._transfers(False), self._listing.complete[-1].about.get("coordinators")
+        cluster, ours = cluster_of(client, transfers), transfers.coordinators()
+        return -cluster if ours and theirs and set(ours).isdisjoint(theirs) else cluster
 
     def _saver(self, client: embank.Client, steps_ahead: int) -> Saver:
         return Saver.after_resume(client, self._url, self._listing, self._save, steps_ahead)

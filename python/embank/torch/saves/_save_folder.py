@@ -206,8 +206,7 @@ class SaveFolder:
         The new save stands even if this fails.
         """
         try:
-            if url := own.about["tables_url"]:  # A prune there cannot see this folder's manifests.
-                _native.Files(url).publish(f"saved-{own.about['checkpoint']}", b"")
+            if own.about["tables_url"]:
                 self.keep_rows_elsewhere([it for it in listing.complete if it.has_rows][-1])
             needless = [it for it in _needless(own, listing, keep, saver) if it.number != spared]
             for save in needless:

@@ -26,7 +26,7 @@ from embank.torch.saves import _save_lock
 from embank.torch.saves._cut import SnapshotPoint
 from embank.torch.saves._save_folder import SaveFolder, load_dense, with_checksums
 from embank.torch.saves._saver import Saver, refuse_earlier_epoch
-from embank.torch.saves._table_checkpoint import reference_to, write_rows
+from embank.torch.saves._table_checkpoint import end_saving, reference_to, write_rows
 from embank.torch.state._ownership import Notes
 from embank.torch.state._runs import run_at
 
@@ -73,7 +73,7 @@ class SaveWriter:
             has_lock = self._has_rows and stack.enter_context(_save_lock.locked(self._url, timeout))
             listing = self._listing()
             self._about: dict[str, Any] = {"token": self._token, "has_rows": self._has_rows}
-            self._about["cluster"] = self._cut.cluster
+            self._about |= {"cluster": self._cut.cluster, "coordinators": self._cut.transfers.coordinators()}
             self._about |= self._saver.admit(
                 listing,
                 self._step,
@@ -110,7 +110,12 @@ class SaveWriter:
             "checkpoint": reference["checkpoint"],
             "run": None if notes.moments.keys() <= set(notes.trained) else notes.run,  # Whose notes it needs.
         }
-        if self._put_in_force(dense, manifest):
+        is_in_force = self._put_in_force(dense, manifest)
+        if self._checkpoint:
+            end_saving(
+                self._rows_url, self._checkpoint.id, "saved" if is_in_force and self._tables_url else None
+            )
+        if is_in_force:
             self._tidy_up()
         for has_rows in False, self._has_rows:
             self._client._background.make_good(name_of_save(self._url, has_rows))

@@ -16,6 +16,7 @@ from embank import (
     Checkpoint,
     CheckpointLocked,
     Client,
+    FileError,
     Table,
     TableInfo,
     UpdatesLost,
@@ -83,7 +84,13 @@ def save_tables(
         refuse_on_all_ranks(banks, ranks)
         cut = SnapshotPoint(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
-        checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, None))
+
+        def write() -> Checkpoint:
+            checkpoint = write_rows(cut, banks[0].client, location, None)
+            end_saving(location, checkpoint.id, "saved-tables")
+            return checkpoint
+
+        checkpoint = ranks.on_first(write)
         return reference_to(
             checkpoint, location, Notes.take(banks, checkpoint.moments, cut.cluster, location, ranks), cut
         )
@@ -103,6 +110,15 @@ def write_rows(cut: SnapshotPoint, client: Client, url: str, tag: int | None) ->
         cut.ask_shards()
     cut.moments = checkpoint.moments
     return checkpoint
+
+
+def end_saving(url: str, checkpoint: int, note: str | None) -> None:
+    """Replaces the file that has kept prunes from a new checkpoint with a lasting ``note``, if any."""
+    with suppress(FileError):  # That file then goes on protecting it.
+        files = _native.Files(url)
+        if note:
+            files.publish(f"{note}-{checkpoint}", b"")
+        files.remove(f"saving-{checkpoint}")
 
 
 def reference_to(
