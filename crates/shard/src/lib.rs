@@ -50,6 +50,7 @@ pub use read::news::Listener;
 pub use retention::admission::Admission;
 pub use retention::cutoffs::LoggedCutoff;
 pub use retention::deletion::Deletion;
+pub use retention::forgetting::Recency;
 pub use retention::sweep::{ExpiryBasis, Sweep, SweepState};
 pub use shard::Shard;
 pub use tier::fetching::FetchWait;

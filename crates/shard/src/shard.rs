@@ -243,6 +243,8 @@ impl Shard {
             LogEntry::Open
             | LogEntry::Close { .. }
             | LogEntry::RefuseRound { .. }
+            | LogEntry::ForgetCandidates { .. }
+            | LogEntry::Remove { cause: RemovalCause::Forgotten, .. }
             | LogEntry::Silence { .. } => {}
             _ => self.news.note(index),
         }
@@ -287,6 +289,7 @@ impl Shard {
                         table.push_stats.plain_steps.saturating_add((*steps).into());
                 }
             }
+            LogEntry::ForgetCandidates { table, before } => self.forget_candidates(*table, *before),
             LogEntry::Fence(fence) => self.fence(fence),
             LogEntry::Supersede { tables, run, attempt } => self.supersede(tables, *run, *attempt),
             LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {}
@@ -433,9 +436,11 @@ impl Shard {
     }
 
     pub(crate) fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
-        // Forgetting candidates changes no row, but it does change how the table trains. So hosts hear of it too.
+        // Losing counts of candidates changes no row, but it does change how the table trains. So hosts hear of it too.
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
-        let Some(()) = owner.begin_era(at.index) else { return };
+        if cause != RemovalCause::Forgotten && owner.begin_era(at.index).is_none() {
+            return;
+        }
         if !id.is_candidates() {
             owner.push_stats.retention.add_removed(cause, ids.len());
         }

@@ -115,6 +115,8 @@ pub enum RemovalCause {
     Evicted,
     /// They have changed since the checkpoint that is being restored.
     Undone,
+    /// They are candidates whose counts had been forgotten already, so no host needs to hear of this.
+    Forgotten,
 }
 
 /// What admission and removal have done.
@@ -140,7 +142,7 @@ impl RetentionCounts {
             RemovalCause::Deleted => &mut self.rows_deleted,
             RemovalCause::Expired => &mut self.rows_expired,
             RemovalCause::Evicted => &mut self.rows_evicted,
-            RemovalCause::Undone => return,
+            RemovalCause::Undone | RemovalCause::Forgotten => return,
         };
         *count = count.wrapping_add(rows as u64);
     }

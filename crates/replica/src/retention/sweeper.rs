@@ -76,6 +76,11 @@ impl Sweeper {
         matches!(self.stage, Stage::Removing(_))
     }
 
+    /// Whether it is time to look at the tables again, and entries may be logged for that.
+    pub fn is_due(&self, core: &Core) -> bool {
+        core.now >= self.next_step && !self.needs_quiet_log()
+    }
+
     /// A first limit has hosts with fixed leases send what they hold. One that waits for others in a round cannot, so the
     /// eviction waits for those of their rounds that were open while the limit was new.
     pub fn await_open_rounds(&mut self, rounds: &Rounds, holders: &Holders, core: &Core) {
@@ -95,9 +100,8 @@ impl Sweeper {
 
     /// Logs what has to come before the first eviction from a table with fixed leases.
     pub fn shorten_leases(&mut self, time: &mut ServiceTime, primary: &mut Primary, core: &mut Core) {
-        let is_due = core.now >= self.next_step && !self.needs_quiet_log();
         let is_pending = core.state.applied() < Some(self.shortened_at.min(core.log.tip()));
-        let Some(shard) = core.state.shard().filter(|_| is_due && !is_pending) else { return };
+        let Some(shard) = core.state.shard().filter(|_| self.is_due(core) && !is_pending) else { return };
         for table in Vec::from_iter(shard.swept_tables().filter(|&table| shard.needs_short_leases(table))) {
             // The hosts' notice must not count the time before it.
             time.tick(primary, core);

@@ -192,6 +192,9 @@ impl Writes {
                 std::iter::successors(self.rounds.next_job(None), |&job| self.rounds.next_job(Some(job)));
             self.scheduler.overflow.update(shard, jobs);
         }
+        if self.sweeper.is_due(core) {
+            self.forget_candidates(primary, core);
+        }
         self.sweeper.shorten_leases(&mut self.time, primary, core);
         self.sweeper.await_open_rounds(&self.rounds, &self.holders, core);
         for entry in self.sweeper.advance(
@@ -203,6 +206,12 @@ impl Writes {
         ) {
             self.log(entry, primary, core);
             self.last_sweep = core.log.tip();
+        }
+    }
+
+    fn forget_candidates(&mut self, primary: &mut Primary, core: &mut Core) {
+        for entry in core.state.shard().map(|it| self.admission.entries_to_forget(it)).unwrap_or_default() {
+            self.log(entry, primary, core);
         }
     }
 
@@ -293,6 +302,7 @@ impl Writes {
     }
 
     fn log_round(&mut self, job: JobId, growth_bytes: u64, primary: &mut Primary, core: &mut Core) {
+        self.forget_candidates(primary, core);
         let mut round = self.rounds.take_to_log(job, core.now);
         let rest = round.split_off_early_parts(core.now);
         // One acknowledgement covers all of a host's parts.

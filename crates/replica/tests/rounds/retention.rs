@@ -147,6 +147,41 @@ fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_
 }
 
 #[test]
+fn which_ids_are_admitted_depends_on_no_timing_and_no_failover_while_counts_are_forgotten() {
+    let admitted = |pause: Duration, fails_over: bool| {
+        let mut cluster = Cluster::new();
+        cluster.change_catalog(|catalog| catalog.tables[0].retention.min_count = Some(2));
+        let [host] = cluster.job(1);
+        for step in 0..24 {
+            let mut rows = gradients(&SPEC);
+            let ids = (0..8000).map(|it| RowId(embank_rows::mix(step << 32 | it) % 2_000_000));
+            for id in std::collections::BTreeSet::from_iter(ids) {
+                rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0);
+            }
+            let parts = [(1, Part::First, rows.finish()), (2, Part::Last, Default::default())];
+            for (number, part, rows) in parts {
+                cluster.push(host, Push { rows, ..host.part(2 * step + number, step, part, 0.0) });
+            }
+            for _ in 0..1000 {
+                if cluster.shard().writer(host.writer)
+                    != (WriterState::Open { applied: Sequence(2 * step + 2) })
+                {
+                    cluster.wait(SECOND / 1000);
+                }
+            }
+            cluster.wait(pause);
+            (fails_over && step % 5 == 0).then(|| cluster.fail_over());
+        }
+        cluster.wait(SECOND);
+        let stats = cluster.shard().table_stats(TABLE).unwrap();
+        assert!(stats.candidates <= 1 << 16 && stats.updates > 190_000);
+        (stats.rows, stats.candidates)
+    };
+    let hurried = admitted(Duration::ZERO, false);
+    assert_eq!([admitted(SECOND / 10, false), admitted(SECOND / 100, true)], [hurried; 2]);
+}
+
+#[test]
 fn a_checkpoint_of_an_idle_shard_finds_its_time_up_to_date() {
     let mut cluster = Cluster::new().in_training();
     cluster.update(0..10, 1);

@@ -63,6 +63,7 @@ impl Shard {
             | LogEntry::Close { .. }
             | LogEntry::RefuseRound { .. }
             | LogEntry::Silence { .. }
+            | LogEntry::ForgetCandidates { .. }
             | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),

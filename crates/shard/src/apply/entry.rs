@@ -15,6 +15,7 @@ use crate::apply::earlier::EarlierRound;
 use crate::apply::round::Round;
 use crate::persist::block::RowBlock;
 use crate::retention::deletion::Deletion;
+use crate::retention::forgetting::Recency;
 
 /// Room for what surrounds an entry.
 const ENVELOPE_BYTES: usize = 48;
@@ -76,6 +77,8 @@ pub enum LogEntry {
     RefuseRound { writers: Vec<WriterId>, oversized: OversizedStep },
     /// A restart has taken over a run in these tables. No write is logged behind it until it is applied.
     Supersede { tables: Vec<TableId>, run: RunId, attempt: Attempt },
+    /// The oldest in a table of candidates count as never seen from here on.
+    ForgetCandidates { table: TableId, before: Recency },
 }
 
 impl LogEntry {

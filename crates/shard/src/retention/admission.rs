@@ -10,9 +10,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_rows::{Init, KeptGradient, Optimizer, RowId, TableId, TableSpec};
+use embank_store::RowHeader;
 use embank_wire::{Contents, LogIndex, Push, PushedRow, RemovalCause, RetentionCounts, TableSet, Verdict};
 
 use crate::apply::entry::LogEntry;
+use crate::retention::forgetting::{self, Recency};
 use crate::shard::Shard;
 use crate::table::{ApplyContext, RowBatch, fetch_headers};
 
@@ -36,6 +38,8 @@ pub struct Admission {
     last_removal: LogIndex,
     /// The tables whose stored candidates no longer count, each with its fence that is yet to be applied.
     fenced: BTreeMap<TableId, LogIndex>,
+    /// The same for the tables of candidates that are about to forget their oldest.
+    forgetting: BTreeMap<TableId, (Recency, LogIndex)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -58,7 +62,7 @@ struct Sighting {
 
 impl Admission {
     /// Writes its verdicts into an `entry` that has passed its checks, and is about to be logged at `index`. It must
-    /// see every push, round, removal and fence.
+    /// see every entry.
     pub fn decide(&mut self, shard: &Shard, index: LogIndex, entry: &mut LogEntry) -> RetentionCounts {
         if self.changes.back().is_some_and(|(last, _)| *last <= shard.applied) {
             (self.pending, self.changes) = Default::default();
@@ -69,6 +73,10 @@ impl Admission {
             }
         }
         self.fenced.retain(|_, at| *at > shard.applied);
+        self.forgetting.retain(|_, (_, at)| *at > shard.applied);
+        if let LogEntry::ForgetCandidates { table, before } = *entry {
+            self.forgetting.insert(table, (before, index));
+        }
         if let LogEntry::Fence(fence) = entry {
             for &table in fence.tables.iter().filter(|&&table| shard.forgets_candidates(fence, table)) {
                 let pending = self.pending.range_mut((table, RowId(0))..=(table, RowId(u64::MAX)));
@@ -94,11 +102,26 @@ impl Admission {
         self.decide_pushes(shard, index, entry.pushes_mut())
     }
 
+    /// The entries that have to be logged now, and before any further round, so that no table counts too many ids.
+    pub fn entries_to_forget(&self, shard: &Shard) -> Vec<LogEntry> {
+        let is_pending = |table: &TableId| self.forgetting.get(table).is_some_and(|it| it.1 > shard.applied);
+        let tables = shard.swept_tables().filter(|table| table.is_candidates() && !is_pending(table));
+        tables.filter_map(|table| shard.entry_to_forget(table)).collect()
+    }
+
+    /// Whether a stored candidate of `table` counts as never seen once the log is applied.
+    fn is_forgotten(&self, shard: &Shard, table: TableId, header: &RowHeader) -> bool {
+        let pending = self.forgetting.get(&table.candidates());
+        shard.tables[&table.candidates()].has_forgotten(header)
+            || pending.is_some_and(|&(line, _)| forgetting::is_before(header, line))
+    }
+
     /// The count that an id without a row has once the log is applied.
     pub(crate) fn count(&self, shard: &Shard, table: TableId, id: RowId) -> u32 {
         let applied = || {
             let candidates = shard.tables.get(&table.candidates())?;
-            Some(candidates.usage(candidates.fetch_one(id)?.1.header).occurrences() as u32)
+            let header = candidates.fetch_one(id)?.1.header;
+            (!self.is_forgotten(shard, table, header)).then(|| candidates.usage(header).occurrences() as u32)
         };
         self.pending.get(&(table, id)).map(|(it, _)| it.count).or_else(applied).unwrap_or(0)
     }
@@ -116,7 +139,9 @@ impl Admission {
         for (mentions, stored) in by_id().zip(stored) {
             let (first, key) = (&mentions[0], (mentions[0].table, mentions[0].id));
             let table = &shard.tables[&first.table];
-            let stored = stored.filter(|_| !self.fenced.contains_key(&first.table));
+            let stored = stored.filter(|it| {
+                !self.fenced.contains_key(&first.table) && !self.is_forgotten(shard, first.table, it)
+            });
             let usage = stored.map(|header| shard.tables[&first.table.candidates()].usage(header));
             let applied = usage.map(|it| Candidate { count: it.occurrences() as u32, kept: it.kept() });
             let before = self.pending.get(&key).map(|&(it, _)| it).or(applied).unwrap_or_default();

@@ -22,20 +22,16 @@ use crate::tier::fetching::FetchWait;
 
 /// A table that is over its limit loses the excess and one part in this many of the limit. Every removal makes the
 /// hosts check their copies, so it pays to remove many rows at once and then none for a while.
-const EVICTED_PART: u64 = 16;
+pub(super) const EVICTED_PART: u64 = 16;
 /// The line between the rows that go and those that stay is drawn from a sample of so many.
 const SAMPLED_ROWS: u32 = 4096;
 /// A sweep stops once it has enough victims, so the sample's error can spare the rows that it comes to last, however old.
 /// One that is to take over a quarter of the rows therefore leaves one part in this many of them to the next sweep.
-/// Candidates are not worth that.
 const DEFERRED_PART: u64 = 12;
 /// The rows that one step looks at. That takes under a millisecond.
 const SLICE_ROWS: usize = 1 << 13;
 /// About the most rows that are removed at once. A snapshot that is under way may have to hold all of them.
 const BATCH_BYTES: u64 = 4 << 20;
-/// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
-const CANDIDATES_A_ROW: u64 = 4;
-const MIN_CANDIDATES: u64 = 1 << 16;
 /// A first `max_rows` comes into force after this long, by which time every host that holds updates has heard of it.
 const LIMIT_NOTICE: Duration = Duration::from_secs(2);
 const _: () = assert!(LIMIT_NOTICE.as_millis() >= 2 * NEWS_INTERVAL.as_millis());
@@ -108,8 +104,12 @@ impl Shard {
         self.overview.swept.iter().copied()
     }
 
-    /// Whether one of [`Self::swept_tables`] has more rows on this shard than it may keep.
+    /// Whether one of [`Self::swept_tables`] has more rows on this shard than it may keep, or candidates that it has
+    /// [forgotten](super::forgetting).
     pub fn is_over_limit(&self, table: TableId) -> bool {
+        if table.is_candidates() {
+            return self.tables[&table].forgotten().next().is_some();
+        }
         self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].row_count()) > limit)
     }
 
@@ -152,7 +152,11 @@ impl Shard {
     /// ages at the position `cutoff`.
     pub fn begin_sweep(&self, id: TableId, cutoff: LogIndex) -> Sweep {
         let (table, began) = (&self.tables[&id], self.applied);
-        let to_evict = if self.is_over_limit(id) { self.excess(id, table.row_count().into()) } else { 0 };
+        let to_evict = if self.is_over_limit(id) && !id.is_candidates() {
+            self.excess(id, table.row_count().into())
+        } else {
+            0
+        };
         let mut sweep = Sweep {
             table: id,
             settings: (table.retention, table.staleness),
@@ -193,7 +197,7 @@ impl Shard {
         let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
         let sampled = sample.len() as u64;
         let mut last = (to_evict * sampled).div_ceil(rows.max(1)).saturating_sub(1);
-        if sampled < rows && last > sampled / 4 && !sweep.table.is_candidates() {
+        if sampled < rows && last > sampled / 4 {
             last -= sampled / DEFERRED_PART;
         }
         let threshold = sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default();
@@ -217,7 +221,9 @@ impl Shard {
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
             let (idle, entries, _) = uselessness(table, first_ages, &sweep.idleness, sweep.began, &rarest);
-            has_expired(&rarest) || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
+            has_expired(&rarest)
+                || table.may_have_forgotten(&rarest)
+                || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         }
     }
 
@@ -241,7 +247,9 @@ impl Shard {
         while rows_left > 0 && !cursor.is_done() && !cursor.is_waiting() {
             table.walk(cursor, |Row { header: row, .. }| {
                 let is_old = changed_at(row) <= latest || age_when_loaded(row).is_some();
-                if is_old && has_expired(row) {
+                if is_old && table.has_forgotten(row) {
+                    evicted.push(row.id);
+                } else if is_old && has_expired(row) {
                     expired.push(row.id);
                     *to_evict = to_evict.saturating_sub(1);
                 } else if is_old && *to_evict > 0 && is_useless(row) {
@@ -286,11 +294,13 @@ impl Shard {
         }
         let cutoff = cutoff.min(sweep.cutoff);
         planted!(Bug::CutNotLogged, let cutoff = LogIndex(0));
-        // Deletions may have made room since the sweep began.
-        let excess = self.excess(table, u64::from(rows.row_count()) - expired.len() as u64);
-        evicted.truncate(excess as usize);
-        let batches =
-            [(RemovalCause::Expired, expired, cutoff), (RemovalCause::Evicted, evicted, LogIndex(0))];
+        let mut cause = RemovalCause::Forgotten;
+        if !table.is_candidates() {
+            // Deletions may have made room since the sweep began.
+            evicted.truncate(self.excess(table, u64::from(rows.row_count()) - expired.len() as u64) as usize);
+            cause = RemovalCause::Evicted;
+        }
+        let batches = [(RemovalCause::Expired, expired, cutoff), (cause, evicted, LogIndex(0))];
         let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
         batches.map(|(cause, ids, cutoff)| LogEntry::Remove { table, ids, cause, cutoff }).collect()
     }
@@ -323,11 +333,11 @@ impl Shard {
 
     /// The most rows that a table may keep on this shard.
     fn limit(&self, id: TableId) -> Option<u64> {
-        let rows @ ShardTable { retention, .. } = &self.tables[&id.owner()];
-        match (id.is_candidates(), retention.has_admission()) {
-            (false, _) => retention.max_rows.map(|all| (all / u64::from(self.config.shards)).max(1)),
-            (true, true) => Some(MIN_CANDIDATES.max(CANDIDATES_A_ROW * u64::from(rows.row_count()))),
-            (true, false) => Some(0),
+        match id.is_candidates() {
+            true => Some(self.most_candidates(id)),
+            false => {
+                self.tables[&id].retention.max_rows.map(|all| (all / u64::from(self.config.shards)).max(1))
+            }
         }
     }
 }

@@ -24,6 +24,7 @@ use crate::apply::lease::RowUsage;
 use crate::config::ShardConfig;
 use crate::persist::copy_on_write::CopyOnWrite;
 use crate::retention::ages::changed_at;
+use crate::retention::forgetting::Census;
 use crate::retention::removed::RemovedIds;
 use crate::tables::RestoreRole;
 
@@ -52,6 +53,8 @@ pub(crate) struct ShardTable {
     rows: RowStore,
     /// The sum of the rows' versions, each counted from the start of its era.
     pub versions: u64,
+    /// Only in a table of candidates.
+    pub census: Option<Census>,
     pub removed: RemovedIds,
     /// The tombstones that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
     tombstones: VecDeque<Tombstone>,
@@ -76,6 +79,7 @@ impl ShardTable {
             push_stats: PushStats::default(),
             rows: RowStore::new(spec.stored_words(), config.hash_seed).with_hash_bits(config.hash_bits),
             versions: 0,
+            census: id.is_candidates().then(Census::default),
             removed: RemovedIds::default(),
             tombstones: VecDeque::new(),
             early_tombstones: 0,
@@ -85,7 +89,8 @@ impl ShardTable {
 
     pub fn bytes(&self) -> u64 {
         let removals = self.tombstones.len() * size_of::<Tombstone>() + self.removed.bytes();
-        self.rows.bytes() + (size_of::<Self>() + size_of_val(&self.decoded[..]) + removals) as u64
+        let census = self.census.as_ref().map_or(0, Census::bytes);
+        self.rows.bytes() + (size_of::<Self>() + size_of_val(&self.decoded[..]) + removals + census) as u64
     }
 
     /// Adds to the occurrences of these candidates, and sets what they keep.
@@ -105,11 +110,20 @@ impl ShardTable {
             for (i, &(id, occurrences, kept)) in sightings.iter().enumerate() {
                 self.push_stats.raise_version_bound(1);
                 if done.get(i) != Some(&true) {
-                    self.change(at, batch.at(i, id), 1, guard, |header, _| {
-                        header.usage =
-                            RowUsage::of(header).after_plain_push(occurrences).keeping(kept).into();
+                    let before = self.find(batch.at(i, id)).map(|(_, row)| *row.header);
+                    let (is_forgotten, count) =
+                        (before.is_some_and(|it| self.has_forgotten(&it)), self.row_count());
+                    let slot = self.change(at, batch.at(i, id), 1, guard, |header, _| {
+                        let usage = if is_forgotten { RowUsage::default() } else { RowUsage::of(header) };
+                        header.usage = usage.after_plain_push(occurrences).keeping(kept).into();
                         Rounding::Nearest
                     });
+                    // An id that an earlier sighting of this batch has made is not found, and is in the census already.
+                    if before.is_some() || self.row_count() > count {
+                        let census = self.census.as_mut().expect("they are candidates");
+                        before.inspect(|it| census.remove(it));
+                        census.add(self.rows.row(slot).header);
+                    }
                 }
             }
         }
@@ -131,12 +145,13 @@ impl ShardTable {
 
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
     pub fn check_invariants(&self, applied: LogIndex, newest: LogIndex) {
-        let mut versions = 0u64;
+        let (mut versions, mut census) = (0u64, self.id.is_candidates().then(Census::default));
         self.inspect_all(|place, row| {
             let (RowHeader { id, version, .. }, changed_at) = (*row.header, changed_at(row.header));
             assert!(version > Version(0), "row {id} is stored, so it has had an update");
             assert!(changed_at <= newest, "an applied entry last changed row {id}");
             versions = versions.wrapping_add(version.age());
+            census.iter_mut().for_each(|it| it.add(row.header));
             // A restored row does not say which entry loaded it.
             let may_be_ahead = changed_at > applied || (self.is_loading && applied < newest);
             assert!(may_be_ahead || version <= self.push_stats.version_bound, "row {id} is in bounds");
@@ -148,6 +163,7 @@ impl ShardTable {
             );
         });
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
+        assert_eq!(census, self.census, "the table knows how recent its candidates are");
     }
 
     /// Finds or makes a row, shows it to the `guard`, and counts so many `steps` for it. `edit` takes them on its

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::read::clocks::OwnRises;
 use crate::retention::ages::Rewinds;
 use crate::retention::cutoffs::LoggedCutoff;
+use crate::retention::forgetting::Recency;
 use crate::retention::odometer::Odometer;
 use crate::retention::pauses::Pauses;
 use crate::writers::authors::LastWrites;
@@ -67,6 +68,8 @@ pub(crate) struct PushStats {
     /// The position of its latest eviction.
     pub eviction_cutoff: LogIndex,
     pub runs: TrainingRuns,
+    /// In a table of candidates: those before this count as never seen.
+    pub forgotten_before: Recency,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,

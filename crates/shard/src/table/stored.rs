@@ -14,6 +14,7 @@ use crate::apply::lease::RowUsage;
 use crate::persist::block::{BlockRow, RowBlock};
 use crate::persist::copy_on_write::CopyOnWrite;
 use crate::retention::ages::{changed_at, position_and_age, stamp_of};
+use crate::retention::forgetting::Census;
 
 /// About a millisecond of moving rows.
 const SHRINK_STEP_BYTES: u64 = 512 << 10;
@@ -59,10 +60,10 @@ impl ShardTable {
     /// Sets the rows of a peer's `block` exactly as [`Self::copy`] found them, in place of any others. Their ids must be resident.
     pub fn load_copied(&mut self, block: &RowBlock, saved: SavedRows<'_>) -> Result<(), Malformed> {
         let probe = self.rows.probe(rows_of(block, self.spec.stored_words())?.rev().map(|row| row.header.id));
-        let (versions, mut numbers) = (&mut self.versions, 0..);
+        let (versions, census, mut numbers) = (&mut self.versions, &mut self.census, 0..);
         self.rows.add_block(saved, |store, _, row, home| {
             let (slot, _) = store.find_or_insert(&probe, numbers.next().unwrap_or(0), RowHeader::of(row).id);
-            overwrite(store, versions, slot, *RowHeader::of(row), &row[size_of::<RowHeader>()..]);
+            overwrite(store, (versions, census), slot, *RowHeader::of(row), &row[size_of::<RowHeader>()..]);
             store.mark_saved(row, Place::Memory(slot), home);
         });
         Ok(())
@@ -77,8 +78,8 @@ impl ShardTable {
     ) -> Result<(), Malformed> {
         let probe = self.rows.probe(rows_of(block, self.spec.stored_words())?.rev().map(|row| row.header.id));
         let stay_cold = is_memory_full && self.is_movable();
-        let (last, versions) =
-            ((block.bytes() / self.row_bytes() as usize).saturating_sub(1), &mut self.versions);
+        let last = (block.bytes() / self.row_bytes() as usize).saturating_sub(1);
+        let (versions, census) = (&mut self.versions, &mut self.census);
         self.rows.keep_cold_ids(true);
         self.rows.add_block(saved, |store, i, row, home| {
             let header = RowHeader::of(row);
@@ -86,7 +87,7 @@ impl ShardTable {
                 return;
             }
             let slot = store.insert(header.id);
-            overwrite(store, versions, slot, *header, &row[size_of::<RowHeader>()..]);
+            overwrite(store, (versions, census), slot, *header, &row[size_of::<RowHeader>()..]);
             store.mark_saved(row, Place::Memory(slot), home);
             if stay_cold {
                 store.forget(slot);
@@ -106,7 +107,7 @@ impl ShardTable {
                 Some(slot) => slot,
                 None => self.rows.insert(row.header.id),
             };
-            overwrite(&mut self.rows, &mut self.versions, slot, *row.header, row.floats);
+            overwrite(&mut self.rows, (&mut self.versions, &mut self.census), slot, *row.header, row.floats);
         }
         Ok(())
     }
@@ -160,7 +161,7 @@ impl ShardTable {
                     None => at.index,
                 };
                 let header = RowHeader { changed_at, usage, ..*given.header };
-                overwrite(&mut self.rows, &mut self.versions, slot, header, stored);
+                overwrite(&mut self.rows, (&mut self.versions, &mut self.census), slot, header, stored);
             } else if stamp_of(given.header).is_none()
                 && { self.rows.row(slot).header.version } == Version(1)
                 && self.rows.row(slot).words.as_bytes() != stored
@@ -259,18 +260,32 @@ impl ShardTable {
     }
 
     fn remove_row(&mut self, slot: Slot) {
-        let version = self.rows.row(slot).header.version;
-        self.versions = self.versions.wrapping_sub(version.age());
+        let header = self.rows.row(slot).header;
+        self.versions = self.versions.wrapping_sub({ header.version }.age());
+        self.census.iter_mut().for_each(|it| it.remove(header));
         self.rows.remove(slot);
     }
 }
 
-/// Sets a row of a `store` whose rows' `versions` add up to so much.
+/// Sets a row of a `store` whose rows' `versions` add up to so much, and which may have a `census`.
 #[inline]
-fn overwrite(store: &mut RowStore, versions: &mut u64, slot: Slot, header: RowHeader, words: &[u8]) {
+fn overwrite(
+    store: &mut RowStore,
+    (versions, census): (&mut u64, &mut Option<Census>),
+    slot: Slot,
+    header: RowHeader,
+    words: &[u8],
+) {
     store.note_change(slot, changed_at(&header));
     let row = store.row_mut(slot);
     *versions = versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
+    if let Some(census) = census {
+        // A slot that was just made has no version yet.
+        if { row.header.version } != Version(0) {
+            census.remove(row.header);
+        }
+        census.add(&header);
+    }
     *row.header = header;
     row.words.as_mut_bytes().copy_from_slice(words);
 }

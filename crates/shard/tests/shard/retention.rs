@@ -57,7 +57,12 @@ impl Logged {
         self.sweep(self.shard.applied());
     }
 
+    fn forget_candidates(&mut self) {
+        Admission::default().entries_to_forget(&self.shard).into_iter().for_each(|entry| self.apply(entry));
+    }
+
     fn sweep(&mut self, cutoff: LogIndex) {
+        self.forget_candidates();
         for table in Vec::from_iter(self.shard.swept_tables()) {
             let mut sweep = self.shard.begin_sweep(table, cutoff);
             while self.shard.advance_sweep(&mut sweep) != SweepState::Done {
@@ -214,6 +219,31 @@ fn candidates_are_bounded_and_go_when_the_table_no_longer_counts() {
     logged.set_retention(Retention::default());
     logged.sweep_after(1);
     assert_eq!((logged.stats().candidates, logged.stats().retention.rows_evicted), (0, 0));
+}
+
+#[test]
+fn a_forgotten_count_starts_from_zero_before_its_candidate_is_swept_away_also_after_a_restore() {
+    for is_restored in [false, true] {
+        let (mut logged, mut writer) = Logged::with_retention(Retention { min_count: Some(3), ..TWICE });
+        for ids in [0..10, 10..66_000] {
+            logged.touch(writer, 2, ids);
+            logged.apply(LogEntry::Tick { elapsed_ms: 1000, idle: Default::default() });
+        }
+        if is_restored {
+            logged = logged.restored();
+            writer = logged.open();
+        }
+        logged.forget_candidates();
+        for admitted in [0, 0, 10] {
+            logged.touch(writer, 1, 0..10);
+            assert_eq!(logged.stats().rows, admitted);
+        }
+        logged.sweep_after(0);
+        assert!(
+            (60_000..=61_440).contains(&logged.stats().candidates),
+            "one entry's ids go a part at a time"
+        );
+    }
 }
 
 #[test]
