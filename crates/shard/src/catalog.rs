@@ -146,6 +146,11 @@ impl Shard {
         }
     }
 
+    /// Whether a host may have been given leases on a `table` at any time after the entry `since`.
+    pub fn has_had_leases(&self, table: &TableInfo, since: LogIndex) -> bool {
+        has_leases(table) || self.tables.get(&table.id).is_some_and(|it| it.push_stats.leased_until > since)
+    }
+
     /// The table may be new.
     fn change_settings(&mut self, listed: &TableInfo) {
         let was_in_use = self.listed(listed.id, false).is_ok();
@@ -154,6 +159,9 @@ impl Shard {
             self.tables.insert(ShardTable::new(listed.id, listed.rows_id(), listed.spec, &self.config));
         }
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        if was_in_use && table.staleness.longest_lease(&table.spec.optimizer) > 0 && !has_leases(listed) {
+            table.push_stats.leased_until = self.applied;
+        }
         if table.spec.fixed_part() == listed.spec.fixed_part() {
             table.spec = listed.spec;
         }
@@ -195,4 +203,8 @@ impl Shard {
             false => table.push_stats.odometer = Default::default(),
         }
     }
+}
+
+fn has_leases(table: &TableInfo) -> bool {
+    table.staleness.longest_lease(&table.spec.optimizer) > 0
 }

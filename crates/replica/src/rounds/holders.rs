@@ -18,7 +18,8 @@ use embank_shard::{Loss, Shard, WriterState};
 use embank_wire::control::GradientHolder;
 use embank_wire::timings::{TIME_TO_REDIAL, WRITER_HEARTBEAT};
 use embank_wire::{
-    Author, JobId, Part, Progress, Push, Sequence, Step, TableInfo, TableMap, TableSet, Time, WriterId,
+    Author, JobId, LogIndex, Part, Progress, Push, Sequence, Step, TableInfo, TableMap, TableSet, Time,
+    WriterId,
 };
 
 use crate::interface::ConnectionId;
@@ -168,12 +169,14 @@ impl Holders {
     /// protects a save from a host that comes back, so one whose connection has closed gets the time to do that.
     pub fn of_gradients(&self, tables: &[TableId], shard: &Shard, now: Time) -> Vec<GradientHolder> {
         let tables = BTreeSet::from_iter(tables);
-        let is_leased = |table: &&TableInfo| {
-            tables.contains(&table.id) && table.staleness.longest_lease(&table.spec.optimizer) > 0
+        let asked = shard.catalog().tables.iter().filter(|table| tables.contains(&table.id));
+        let leased = Vec::from_iter(asked.filter(|table| shard.has_had_leases(table, LogIndex(0))));
+        let holds_some = |writer: WriterId| {
+            let may_hold = |table: &&TableInfo| {
+                shard.has_had_leases(table, LogIndex(writer.0)) && shard.may_have_stepped(writer, table.id)
+            };
+            shard.is_holding(writer) && leased.iter().any(may_hold)
         };
-        let leased = Vec::from_iter(shard.catalog().tables.iter().filter(is_leased).map(|table| table.id));
-        let holds_some =
-            |writer| shard.is_holding(writer) && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
         let away =
             self.away.values().map(|(it, left_at)| (it, it.is_replaced || *left_at + TIME_TO_RETURN <= now));
         let heard = self.heard.values().map(|it| (it, false)).chain(away).filter_map(|(it, is_dead)| {
@@ -183,7 +186,7 @@ impl Holders {
         });
         let abandoned = shard
             .losses()
-            .filter(|loss| leased.iter().any(|&table| loss.tables.contains(table)))
+            .filter(|loss| leased.iter().any(|table| loss.tables.contains(table.id)))
             .map(|Loss { job, seat, .. }| GradientHolder { job, seat, only_step: None, is_dead: true });
         let is_dead = self.inherited_at + TIME_TO_RETURN <= now;
         let unknown = GradientHolder { job: None, seat: None, only_step: None, is_dead };

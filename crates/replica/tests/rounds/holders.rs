@@ -49,6 +49,18 @@ fn a_host_is_named_until_it_has_flushed_and_one_that_runs_ahead_only_for_that_st
 }
 
 #[test]
+fn bounds_that_allow_no_lease_hide_nothing_that_was_held_before_them() {
+    let (mut cluster, _) = with_a_holder();
+    cluster.change_catalog(|catalog| catalog.tables[0].staleness.slack = Some(0.0));
+    assert_eq!(cluster.holders(), [(Some(1), None)]);
+    let later: [Host; 2] = cluster.job(2);
+    later.into_iter().for_each(|host| cluster.step_holding(host, 0, 3));
+    assert_eq!(cluster.holders(), [(Some(1), None)], "what those hold is of other tables");
+    cluster.wait(2 * EXPIRY);
+    assert!(cluster.dead_hosts().contains(&1));
+}
+
+#[test]
 fn one_that_is_not_connected_is_named_for_longer_than_a_redial_takes_but_not_for_ever() {
     for (fails_over, host) in [(false, Some(1)), (true, None)] {
         let (mut cluster, [_, holder]) = with_a_holder();

@@ -70,6 +70,8 @@ pub(crate) struct PushStats {
     pub runs: TrainingRuns,
     /// In a table of candidates: those before this count as never seen.
     pub forgotten_before: Recency,
+    /// The latest entry that gave it bounds under which no row gets a lease, in place of others.
+    pub leased_until: LogIndex,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,
