@@ -35,6 +35,8 @@ of its operands, and the step hands that to the cache, which reports the update 
 
 ## What it costs
 
+[A later fix](../bugs/retention/carried-gradient-was-not-waited-for.md) protects carried gradients again.
+
 A gradient that is carried past its table's step was usually protected, and is now reported. That includes one that waits in `.grad` while
 `Table.update`, or another optimizer, steps the same table. A copy in an ordinary tensor that is carried past a step is neither protected nor reported.
 A trainer that polls with `lookup` and takes no step delays expiry by up to a `ttl`. Speed was not measured.

@@ -176,8 +176,8 @@ class Retention:
     stopped waiting for it, `Stats.updates_overtaken` counts its late updates. If they are between a minute
     and `ttl` old, it gets `UpdatesLost`, which ends a job of several hosts. Otherwise it gets a
     `StalenessWarning`. The report is cautious: the rows that expired may all have been others. A gradient
-    is as old as the lookup that it was computed from. Expiry does not wait for one that is carried past its
-    table's next step, and counts it in the same way, with a warning.
+    is as old as the lookup that it was computed from. Expiry waits for one that is carried past its table's
+    next step until it is a `ttl` old, and then counts it in the same way, with a warning.
 
     Each shard keeps an equal share of `max_rows`. When it has more, it removes the excess and a sixteenth of
     its share, in order of idleness divided by occurrences. A row's idleness is how many rows the table has

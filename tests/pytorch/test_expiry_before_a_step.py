@@ -268,6 +268,32 @@ def test_expiry_waits_from_a_lookup_until_its_tables_next_step(tmp_path, recwarn
             assert loop.count(7) == 2 or not was_in_time or time.monotonic() > made_at + 6
 
 
+@pytest.mark.parametrize(
+    ("keep", "has_job", "is_ttl_new"),
+    [(difference, False, False), (unstepped, True, False), (unstepped, False, True)],
+)
+def test_expiry_waits_for_a_gradient_that_is_carried_past_steps(tmp_path, recwarn, keep, has_job, is_ttl_new):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        loop = Loop(client, None if is_ttl_new else 8, has_job)
+
+        def train_until(end):
+            while time.monotonic() < end:
+                loop.step(loop.backward(8))
+                time.sleep(0.1)
+
+        began = time.monotonic()
+        loop.step(loop.backward(7))
+        train_until(began + 6)
+        made_at, kept = time.monotonic(), keep(loop)
+        was_in_time = time.monotonic() < began + 8
+        loop.optimizer.zero_grad()
+        loop.step(loop.backward(8))
+        client.table("ads", retention=embank.Retention(ttl=8))
+        train_until(made_at + 6)
+        loop.step(kept)
+        assert loop.count(7) == 2 or not was_in_time or time.monotonic() > made_at + 8
+
+
 @pytest.mark.parametrize("keep", [difference, plain_copy])
 def test_a_gradient_that_is_kept_for_good_does_not_stop_expiry(tmp_path, recwarn, keep):
     with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:

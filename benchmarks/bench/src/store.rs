@@ -157,6 +157,7 @@ impl Store for EmbankStore {
             lr: Some(lr),
             scale: 1.0,
             looked_up: None,
+            carried: None,
         }])?)
     }
 

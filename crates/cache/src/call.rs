@@ -10,7 +10,7 @@ use crate::arena::{Buffer, PackRows, Values};
 use crate::batch::Pack;
 use crate::command::{Objection, Ticket};
 use crate::config::{Handle, Rank, Term};
-use crate::date::Stamp;
+use crate::date::{Carried, Stamp};
 use crate::windows::{HotWindow, WindowStep};
 
 /// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
@@ -130,6 +130,8 @@ pub struct Gradients {
     /// The oldest [lookup](FetchedRows::looked_up) that they were computed from. Without one, they may come from any
     /// since their table's last step.
     pub looked_up: Option<Stamp>,
+    /// The table's lookups whose gradients are still to come after this step. Expiry goes on waiting for them.
+    pub carried: Option<Carried>,
 }
 
 impl Gradients {
@@ -155,7 +157,7 @@ impl Gradients {
     ) -> Result<Self, Invalid> {
         check_lr(lr)?;
         require!(scale > 0.0 && scale.is_finite(), "gradients cannot be scaled by {scale}");
-        Ok(Self { table, batch, values, lr, scale, looked_up: None })
+        Ok(Self { table, batch, values, lr, scale, looked_up: None, carried: None })
     }
 
     /// Refuses one call's gradients unless they fit their tables, whose widths `dim_of` gives, and each other.

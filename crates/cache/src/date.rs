@@ -26,6 +26,22 @@ impl From<Time> for Stamp {
     }
 }
 
+/// The first and the latest of a table's lookups whose gradients a trainer keeps beyond a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the comment covers its fields")]
+pub struct Carried {
+    pub first: Stamp,
+    pub latest: Stamp,
+}
+
+impl Carried {
+    /// What covers both.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self { first: self.first.min(other.first), latest: self.latest.max(other.latest) }
+    }
+}
+
 /// The clocks of hosts and shards cannot be compared, so an update is dated by a position in its shard's log. Too early
 /// a date is safe: it keeps rows longer, or brings a report of a loss that did not happen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -32,7 +32,7 @@ pub use arena::{Arena, Buffer, Values};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event, Objection};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
-pub use date::Stamp;
+pub use date::{Carried, Stamp};
 pub use group::Group;
 pub use lane::Lane;
 pub use stats::{Count, Counter, Stats};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Control, Objection, Stamp, Stats, Values};
+use embank_cache::{Carried, Control, Objection, Stamp, Stats, Values};
 use embank_rows::Batch;
 use embank_wire::Cause;
 use rustix::time::{ClockId, clock_gettime};
@@ -36,6 +36,8 @@ pub struct Update<'a> {
     /// The oldest [`Rows::looked_up`] that they were computed from. Without one, they may come from any lookup since
     /// the table's last step.
     pub looked_up: Option<Stamp>,
+    /// The table's other lookups whose gradients are still to come.
+    pub carried: Option<Carried>,
 }
 
 /// See [`Table::prefetch`].
@@ -147,8 +149,8 @@ pub(crate) fn route_updates(caches: &Caches, updates: &[Update<'_>]) -> Result<(
     let operands = updates.iter().zip(&routed.tables).map(|(update, &(_, table))| {
         // Here the table's default rate takes the place of none, so that nothing below has to tell the two apart.
         let lr = update.lr.unwrap_or(update.table.description.spec.optimizer.lr());
-        let Update { scale, looked_up, .. } = *update;
-        let floats = Floats::Gradients { values: update.gradients.clone(), lr, scale, looked_up };
+        let Update { scale, looked_up, carried, .. } = *update;
+        let floats = Floats::Gradients { values: update.gradients.clone(), lr, scale, looked_up, carried };
         Operand { table, batch: update.batch.clone(), floats }
     });
     let operands = operands.collect();

@@ -42,8 +42,8 @@ pub use calls::{
 pub use client::Client;
 pub use control::ControlClient;
 pub use embank_cache::{
-    Arena, Buffer, CacheConfig, JobSpec, Objection, Rank, Stamp, Stats, Term, Values, WhyOut, WindowOptions,
-    WindowStats,
+    Arena, Buffer, CacheConfig, Carried, JobSpec, Objection, Rank, Stamp, Stats, Term, Values, WhyOut,
+    WindowOptions, WindowStats,
 };
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{
-    Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stamp, Stats, Values,
-    WhyOut, WindowStep,
+    Buffer, Call, Carried, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stamp, Stats,
+    Values, WhyOut, WindowStep,
 };
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
@@ -57,9 +57,10 @@ impl Given {
     pub(crate) fn of(operands: &[Operand]) -> Result<Self> {
         let mut given = Self::default();
         for Operand { table, batch, floats } in operands {
-            if let Floats::Gradients { values, lr, scale, looked_up } = floats {
+            if let Floats::Gradients { values, lr, scale, looked_up, carried } = floats {
                 let gradients = Gradients::in_place(*table, batch.clone(), values.clone(), *lr, *scale)?;
-                given.gradients.push_mut(gradients).looked_up = *looked_up;
+                let gradients = given.gradients.push_mut(gradients);
+                (gradients.looked_up, gradients.carried) = (*looked_up, *carried);
             } else {
                 given.batches.push((*table, batch.clone()));
                 given.wants_versions |= matches!(floats, Floats::Wanted { versions: true });
@@ -182,6 +183,7 @@ pub enum Floats {
         lr: f32,
         scale: f32,
         looked_up: Option<Stamp>,
+        carried: Option<Carried>,
     },
     /// A lookup or a read replaces it with [`Self::Found`].
     Wanted {

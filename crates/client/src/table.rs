@@ -72,6 +72,7 @@ impl Table {
             lr,
             scale: 1.0,
             looked_up: None,
+            carried: None,
         })
     }
 
@@ -104,7 +105,13 @@ impl Table {
         let rows = Operand {
             table,
             batch: batch.clone(),
-            floats: Floats::Gradients { values: copy.into(), lr: 0.0, scale: 1.0, looked_up: None },
+            floats: Floats::Gradients {
+                values: copy.into(),
+                lr: 0.0,
+                scale: 1.0,
+                looked_up: None,
+                carried: None,
+            },
         };
         session.call(&Operation::Overwrite, &mut [rows], timeout)?;
         self.evict()

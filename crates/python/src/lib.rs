@@ -17,6 +17,7 @@ mod imports;
 mod inputs;
 mod job;
 mod logs;
+mod lookups;
 mod named;
 mod pack;
 mod packed;

@@ -2,12 +2,16 @@
 //! thread can work it out, and whoever needs it first does.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use embank_client::{Error, Stamp};
 use embank_rows::{Batch, RowId};
 
+use crate::lookups::Lookup;
+
 const NEVER: i64 = i64::MAX;
+/// A sum of more gradients than this keeps only its oldest lookups open, which is enough to hold expiry back.
+const MAX_LOOKUPS: usize = 1024;
 
 pub(crate) struct Pack {
     /// One table's after another.
@@ -19,6 +23,8 @@ pub(crate) struct Pack {
     distinct: OnceLock<Distinct>,
     /// See [`Self::looked_up`].
     looked_up: AtomicI64,
+    /// The lookups that its rows are from.
+    lookups: Mutex<Vec<Arc<Lookup>>>,
     /// The oldest news that the rows of its latest fetch were checked against.
     pub as_of: AtomicI64,
     /// The packs that it was [`Self::joined`] from. They have its ids and its date.
@@ -42,6 +48,7 @@ impl Pack {
             padding,
             distinct: OnceLock::new(),
             looked_up: NEVER.into(),
+            lookups: Mutex::default(),
             as_of: 0.into(),
             joined: Vec::new(),
         }
@@ -88,7 +95,7 @@ impl Pack {
             merged.push(joint);
         }
         let merged = Self::of(merged);
-        merged.set_looked_up(packs.iter().filter_map(|it| it.looked_up()).min());
+        merged.date_as(packs);
         Ok((merged, places))
     }
 
@@ -100,6 +107,24 @@ impl Pack {
 
     pub fn set_looked_up(&self, stamp: Option<Stamp>) {
         self.parts().for_each(|it| it.looked_up.store(stamp.map_or(NEVER, |it| it.0), Relaxed));
+    }
+
+    /// Has a new pack's gradients count as computed from the lookups of these `others`.
+    pub fn date_as(&self, others: &[&Self]) {
+        self.set_looked_up(others.iter().filter_map(|it| it.looked_up()).min());
+        let mut lookups = Vec::new();
+        for part in others.iter().flat_map(|it| it.parts()) {
+            lookups.extend(part.lookups().iter().filter(|it| it.is_open()).cloned());
+        }
+        lookups.sort_by_key(|it| (it.date, Arc::as_ptr(it)));
+        lookups.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        lookups.truncate(MAX_LOOKUPS);
+        *self.lookups() = lookups;
+    }
+
+    /// Those of a pack that is not joined.
+    pub fn lookups(&self) -> MutexGuard<'_, Vec<Arc<Lookup>>> {
+        self.lookups.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn has_padding(&self) -> bool {

@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use crate::arrays::{Array, find, show};
 use crate::batch::{Batch, check_size};
 use crate::errors::detached;
+use crate::lookups::Lookup;
 use crate::named::{Named, helper};
 use crate::pack::Pack;
 use crate::spread;
@@ -76,7 +77,7 @@ impl Packed {
             |it: &Any<'_>| Ok(it.getattr(intern!(it.py(), "_native"))?.cast::<Batch>()?.get().0.clone());
         let pack = Pack::of(batches.iter().map(native).collect::<PyResult<_>>()?);
         if let Some(other) = dated_as {
-            pack.set_looked_up(other.pack.get()?.looked_up());
+            pack.date_as(&[other.pack.get()?]);
         }
         Self::new(tables, pack)
     }
@@ -338,6 +339,13 @@ pub(crate) fn fetch_packed<'py>(
         });
         found.collect::<Result<Vec<_>, _>>()
     })?;
+    for (pack, tables, _) in work.iter().filter(|_| !is_read) {
+        let mut ids = tables.iter().map(|table| table.description().id);
+        for part in pack.parts() {
+            let ids = ids.by_ref().take(part.ends.len()).collect();
+            *part.lookups() = Vec::from_iter(part.looked_up().map(|date| Lookup::new(py, date, ids)));
+        }
+    }
     found
         .into_iter()
         .zip(work)
@@ -358,6 +366,7 @@ pub(crate) fn packed_updates(
     for (packed, values, rates) in &given {
         let (open, pack) = (packed.get().open_tables(py)?, packed.get().deduplicated(py)?);
         let (distinct, looked_up) = (pack.distinct(), pack.looked_up());
+        pack.parts().for_each(|part| part.lookups().iter().for_each(|it| it.note_step()));
         let (OpenTables { tables, dim, .. }, array) =
             (open.get(), Arc::new(Array::<f32>::contiguous(values)?));
         let rates = match Array::<f32>::exactly(rates) {

@@ -171,6 +171,7 @@ pub(crate) fn hand_over(
 ) -> PyResult<()> {
     let tables =
         groups.iter().map(|group| group[0].named.table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+    let carried = crate::lookups::carried(py);
     detached(py, || {
         // A cache takes one scale for all of a trainer's step.
         let scale = groups.first().map_or(1.0, |group| group[0].scale);
@@ -196,7 +197,9 @@ pub(crate) fn hand_over(
                     _ => Values(buffer.clone(), range),
                 };
                 let looked_up = group.iter().filter_map(|it| it.looked_up).min();
-                Update { table, batch, gradients, lr: Some(group[0].lr), scale, looked_up }
+                let carried =
+                    if carried.is_empty() { None } else { carried.get(&table.description().id).copied() };
+                Update { table, batch, gradients, lr: Some(group[0].lr), scale, looked_up, carried }
             },
         );
         accept(&Vec::from_iter(updates))

@@ -55,7 +55,14 @@ fn shared_memory() -> (MmapMut, Arena) {
 /// Its ids lie at the start of the trainer's memory, all of which it lends.
 fn call(operation: Operation, parts: Vec<Part>) -> Request {
     let transfer = Transfer { lent: vec![(0, 0..MEMORY_BYTES / 4)], returned: (0..64).collect() };
-    Request::Call { operation, parts, ids: Place::default(), moves: Vec::new(), transfer, timeout: Duration::ZERO }
+    Request::Call {
+        operation,
+        parts,
+        ids: Place::default(),
+        moves: Vec::new(),
+        transfer,
+        timeout: Duration::ZERO,
+    }
 }
 
 fn write_seeds() {
@@ -108,7 +115,7 @@ libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
             Input::Call(trainer, operation, shapes) => {
                 let payload = match operation {
                     Operation::Step(..) | Operation::Overwrite => {
-                        Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0, looked_up: None }
+                        Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0, looked_up: None, carried: None }
                     }
                     _ => Payload::Versions,
                 };

@@ -1,8 +1,8 @@
 //! A lookup dates its gradient.
 //!
 //! A table's lookups hold its expiry back until its next step. Each returns a [`Stamp`], which the trainer hands back
-//! with the gradient. So the cache never has to know whether a gradient is still alive: one that is discarded leaves no
-//! trace, and one that is carried past a step is no longer waited for, but is still judged by its own date.
+//! with the gradient. A step may name lookups that are [carried](Carried) past it, and their hold then goes on to the
+//! next. A gradient that is not waited for is still judged by its own date.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use super::by_table::ByTable;
 use crate::call::Gradients;
 use crate::command::{JointStep, Order};
 use crate::config::{Handle, Rank, Table};
-use crate::date::{Hold, Made, Stamp};
+use crate::date::{Carried, Hold, Made, Stamp};
 
 /// A table without a `ttl` may yet get one, or be evicted from. But that cannot overtake a lookup which is younger than
 /// this, so the lanes need not hear of each.
@@ -44,6 +44,9 @@ struct TableDates {
     ttl: Option<Duration>,
     /// The first and the latest lookup since its last step.
     lookups: Option<(Stamp, Stamp)>,
+    /// What its last step has carried over, and what the next will.
+    carried: Option<Carried>,
+    to_carry: Option<Carried>,
     /// Since when the host trains the table. Shards wait only for a host that has said so.
     trained_since: Option<Stamp>,
     /// When the oldest of the gradients for the next step were made.
@@ -51,8 +54,26 @@ struct TableDates {
 }
 
 impl TableDates {
-    fn hold(&self) -> Option<Hold> {
+    fn hold_of_lookups(&self) -> Option<Hold> {
         self.lookups.map(|(first, latest)| Hold { first, latest, ttl: self.ttl })
+    }
+
+    fn hold(&self) -> Option<Hold> {
+        let lookups = self.lookups.map(|(first, latest)| Carried { first, latest });
+        let Carried { first, latest } = lookups.into_iter().chain(self.carried).reduce(Carried::and)?;
+        Some(Hold { first, latest, ttl: self.ttl })
+    }
+
+    /// Ends the hold, except for what is carried. A hold that has lapsed is not taken up again.
+    fn take_step(&mut self, now: Time) {
+        let (since, ttl) = (self.hold().and_then(|hold| hold.since(now)), self.ttl);
+        let carried = self
+            .to_carry
+            .take()
+            .zip(since)
+            .filter(|(it, since)| it.latest >= *since && ttl.is_none_or(|ttl| it.latest.age(now) < ttl));
+        self.carried = carried.map(|(it, since)| Carried { first: it.first.max(since), ..it });
+        self.lookups = None;
     }
 }
 
@@ -128,7 +149,8 @@ impl LookupDates {
         let (stamp, mut may_expire) = (self.latest, false);
         for table in tables.clone() {
             let known = &mut self.tables[table];
-            let first = known.hold().filter(|it| it.since(now).is_some()).map_or(stamp, |it| it.first);
+            let first =
+                known.hold_of_lookups().filter(|it| it.since(now).is_some()).map_or(stamp, |it| it.first);
             known.lookups = Some((first, stamp));
             may_expire |= known.ttl.is_some();
         }
@@ -145,15 +167,15 @@ impl LookupDates {
         for it in gradients {
             let repeat = self.repeats[rank.0 as usize][it.table].take();
             let known = &mut self.tables[it.table];
-            let hold = known.hold();
-            let held_since = hold.and_then(|hold| hold.since(now));
+            let held_since = known.hold().and_then(|hold| hold.since(now));
+            known.to_carry = known.to_carry.into_iter().chain(it.carried).reduce(Carried::and);
             // An update that names no lookup is taken to come from the last, if it has just those ids. Otherwise it
             // may come from any since the table's last step.
             let of_open_step = || {
-                let hold = hold?;
+                let hold = known.hold_of_lookups()?;
                 let same =
                     repeat.filter(|&(stamp, ids)| stamp >= hold.first && ids == hash_of_ids(&it.batch));
-                Some(same.map(|it| it.0).or(held_since).unwrap_or(hold.latest))
+                Some(same.map(|it| it.0).or(hold.since(now)).unwrap_or(hold.latest))
             };
             let looked_up = it.looked_up.or_else(of_open_step).unwrap_or(Stamp::OF_CALL);
             let held = match (held_since, known.trained_since, known.ttl) {
@@ -172,7 +194,7 @@ impl LookupDates {
         let tables = || step.tables.iter().map(|it| it.table.handle);
         let dated = tables().filter_map(|table| {
             let known = &mut self.tables[table];
-            known.lookups = None;
+            known.take_step(now);
             let made = known.made.take()?;
             (known.ttl.is_some() || made.looked_up.age(now) >= RECENT).then_some((known.id, made))
         });

@@ -376,6 +376,28 @@ fn a_gradient_that_is_carried_past_a_step_is_not_waited_for_and_brings_a_warning
 }
 
 #[test]
+fn a_gradient_that_each_step_says_it_carries_is_waited_for_until_it_is_a_ttl_old() {
+    for (seconds, told) in [(100, Told::Nothing), (300, Told::Warning)] {
+        for mut rig in every_host() {
+            let date = rig.date_of(ROW.0);
+            for _ in 0..seconds / 20 {
+                let looked_up = rig.date_of(neighbour());
+                let Call::Step(mut gradients) = rig.tally_step(0, &batch([neighbour()])) else {
+                    unreachable!()
+                };
+                gradients[0].looked_up = looked_up;
+                gradients[0].carried = date.map(|it| embank_cache::Carried { first: it, latest: it });
+                rig.call(0, Call::Step(gradients)).unwrap().unwrap();
+                rig.flush(0);
+                rig.pass(20);
+            }
+            rig.expire_after(13, true);
+            assert_eq!(rig.step_dated(date), told, "{seconds} s");
+        }
+    }
+}
+
+#[test]
 fn a_step_that_is_objected_to_leaves_no_date_for_the_next() {
     let [mut rig, ..] = every_host();
     rig.date_of(neighbour());

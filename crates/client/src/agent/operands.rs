@@ -28,8 +28,8 @@ pub(super) fn request(
     let ids = offer_ids(operands, loans, &mut offered).ok_or_else(no_room)?;
     let parts = operands.iter().map(|Operand { table, batch, floats }| {
         let payload = match *floats {
-            Floats::Gradients { ref values, lr, scale, looked_up } => {
-                Payload::Gradients { at: loans.offer(values, &mut offered)?, lr, scale, looked_up }
+            Floats::Gradients { ref values, lr, scale, looked_up, carried } => {
+                Payload::Gradients { at: loans.offer(values, &mut offered)?, lr, scale, looked_up, carried }
             }
             Floats::Wanted { versions: true } => Payload::Versions,
             _ => Payload::None,

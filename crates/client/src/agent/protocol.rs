@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Handle, JobSpec, Rank, Stamp};
+use embank_cache::{CacheConfig, Carried, Handle, JobSpec, Rank, Stamp};
 use embank_rows::{RowId, TableId};
 use embank_wire::{ClusterId, History};
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,7 @@ pub enum Payload {
         lr: f32,
         scale: f32,
         looked_up: Option<Stamp>,
+        carried: Option<Carried>,
     },
     /// The wish for its rows' versions.
     Versions,

@@ -79,12 +79,11 @@ impl<C: Calls> Service<C> {
             let rows = part.rows as usize;
             let batch = take_array(&mut ids, rows).zip(take_array(&mut counts, rows));
             let batch = Arc::new(batch.and_then(|it| Batch::from_counts(it.0, it.1)).ok_or_else(malformed)?);
-            if let Payload::Gradients { at, lr, scale, looked_up } = part.payload {
+            if let Payload::Gradients { at, lr, scale, looked_up, carried } = part.payload {
                 let values = borrowed.get(at, rows * dim).ok_or_else(malformed)?;
-                given
-                    .gradients
-                    .push_mut(Gradients::in_place(part.table, batch, values, lr, scale)?)
-                    .looked_up = looked_up;
+                let gradients =
+                    given.gradients.push_mut(Gradients::in_place(part.table, batch, values, lr, scale)?);
+                (gradients.looked_up, gradients.carried) = (looked_up, carried);
             } else {
                 given.batches.push((part.table, batch));
                 given.wants_versions |= part.payload == Payload::Versions;

@@ -138,7 +138,12 @@ impl Calls for Trainer {
         let (shared, wants_versions) = (&self.host.shared, given.wants_versions);
         // Trainers have dates by the machine's clock, since a gradient may go to another cache than its lookup did.
         let shift = |stamp: &mut Option<Stamp>, ns| *stamp = stamp.map(|it| Stamp(it.0.saturating_add(ns)));
-        given.gradients.iter_mut().for_each(|it| shift(&mut it.looked_up, -shared.origin_ns));
+        for it in &mut given.gradients {
+            shift(&mut it.looked_up, -shared.origin_ns);
+            for Stamp(ns) in it.carried.iter_mut().flat_map(|it| [&mut it.first, &mut it.latest]) {
+                *ns = ns.saturating_sub(shared.origin_ns);
+            }
+        }
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
             Operation::AllCounts => Answer::AllCounts(self.all_counts()),
