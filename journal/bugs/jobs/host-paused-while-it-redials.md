@@ -1,6 +1,6 @@
 # A host that is paused while it redials passes for gone
 
-This bug is open. 0.3 has it too.
+0.3 has it too.
 
 **Found by** a model that traced one failure of `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not`.
 
@@ -17,4 +17,8 @@ Reading the code showed no other way for a paused host's connections to end on a
 - The host keeps its old socket until the new one has brought a reply. But a server at its bound of connections would refuse the new one because of the old, and replies to the old one would take room in its pool and on a slow link.
 - A coordinator's word that the host still has its seat overrules the primary's. That needs a new message, and a coordinator that is cut off would hide a dead host.
 
-**Case.** `tests/known_issues/cases/jobs/host_paused_while_it_redials_passes_for_gone.py`.
+**Fix.** A narrower form of the first. The host keeps the old socket only until it has written to the new one, or until the server has refused that. So the two never compete for room, and at a server's bound the second try gets through.
+
+**Cost.** A host whose path is cut only from the server to it no longer hangs up, so it counts as paused until the server's side of the connection times out.
+
+**Test.** `tests/jobs/test_paused_while_redialling.py`.

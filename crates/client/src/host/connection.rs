@@ -1,4 +1,7 @@
 //! One connection to one server, from dialling to its first failure. Its lane then makes another.
+//!
+//! A server takes a host for gone when its connection ends. So one that has only timed out stays open, unused, until the
+//! next has spoken: the host may be paused in between.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -37,30 +40,34 @@ pub(super) struct Connection {
     task: AbortHandle,
 }
 
+/// What a connection that has timed out leaves to the next.
+pub(super) struct TimedOut(Option<Box<Sender>>);
+
 impl Connection {
     /// Dials `address` after `pause`, and tells the `lane` with this number what happens. The connection may give short
-    /// names to so many ids. If it `doubts_path`, it first finds out whether that carries full packets.
+    /// names to so many ids. If the `last` one has timed out, it first finds out whether the path carries full packets.
     pub fn open(
         shared: &Arc<Shared>,
         lane: usize,
         address: &str,
         named_ids: usize,
         pause: Duration,
-        doubts_path: bool,
+        last: Option<TimedOut>,
     ) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(NEXT.fetch_add(1, Relaxed));
         let (outbox, requests) = mpsc::unbounded_channel();
         let (end, reply_due, doubt) =
             (Mutex::new(HostEnd::new(named_ids)), Mutex::default(), Doubt::default());
+        let (doubts_path, kept) = (last.is_some(), Mutex::new(last.and_then(|it| it.0)));
         let (task, address) =
-            (Task { id, shared: shared.clone(), lane, end, reply_due, doubt }, address.to_owned());
+            (Task { id, shared: shared.clone(), lane, end, reply_due, doubt, kept }, address.to_owned());
         let task = tokio::spawn(async move {
             sleep(pause).await;
             let Err(error) = task.run(&address, doubts_path, requests).await;
-            let has_timed_out = error.is_timeout();
+            let timed_out = error.is_timeout().then(|| TimedOut(task.kept.lock().take()));
             let why = crate::error::link_error(&address, error).to_string();
-            task.report(ConnectionNews::Disconnected { why, has_timed_out });
+            task.report(ConnectionNews::Disconnected { why, timed_out });
         });
         Self { id, outbox, task: task.abort_handle() }
     }
@@ -85,6 +92,8 @@ struct Task {
     /// When the server must have sent something, if anything was sent since it last did.
     reply_due: Mutex<Option<Instant>>,
     doubt: Doubt,
+    /// The socket that the server last heard this host on, while no other stands for it.
+    kept: Mutex<Option<Box<Sender>>>,
 }
 
 impl Task {
@@ -95,19 +104,21 @@ impl Task {
         requests: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
         let security = &self.shared.options.security;
-        let link = match doubts_path {
+        let mut link = match doubts_path {
             true => embank_link::connect_with_fitting_packets(address, security, Role::Worker).await?,
             false => embank_link::connect(address, security, Role::Worker).await?,
         };
         self.report(ConnectionNews::Connected(link.progress.clone()));
         // Both at once: a server that cannot write to us may stop reading.
-        tokio::select! {
+        let failed = tokio::select! {
             biased;
-            failed = self.write(link.sender, requests) => failed,
+            failed = self.write(&mut link.sender, requests) => failed,
             failed = self.read(link.receiver, link.progress, link.peer) => failed,
             failed = self.doubt.until_misled(address, link.peer) => failed,
             failed = self.until_path_is_mended(address), if link.has_small_packets => failed,
-        }
+        };
+        self.kept.lock().get_or_insert(Box::new(link.sender));
+        failed
     }
 
     /// Ends a connection with small packets once a new one could have full ones.
@@ -126,7 +137,7 @@ impl Task {
 
     async fn write(
         &self,
-        mut sender: Sender,
+        sender: &mut Sender,
         mut outbox: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
         while let Some(mut requests) = outbox.recv().await {
@@ -137,6 +148,7 @@ impl Task {
             self.count_sent(requests.len(), frames, sender.queued_bytes());
             drop(requests);
             sender.flush().await?;
+            *self.kept.lock() = None;
         }
         Err(Error::Closed)
     }

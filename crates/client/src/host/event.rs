@@ -24,7 +24,7 @@ pub(super) enum ConnectionNews {
     Slow,
     Disconnected {
         why: String,
-        has_timed_out: bool,
+        timed_out: Option<super::connection::TimedOut>,
     },
 }
 

@@ -13,7 +13,7 @@ use embank_link::SendProgress;
 use embank_rows::ShardId;
 use embank_wire::{Reply, ReplyBody, Request, Routes, Time};
 
-use super::connection::Connection;
+use super::connection::{Connection, TimedOut};
 use super::event::{ConnectionId, ConnectionNews, Event};
 use super::shared::Shared;
 use crate::options::backoff;
@@ -76,7 +76,7 @@ impl Servers {
         self.server_count = wanted.len();
         self.servers.retain(|_, server| wanted.remove(server.address.as_str()));
         for address in wanted {
-            self.dial(address.to_owned(), 0, false, format!("{address}: no answer yet"));
+            self.dial(address.to_owned(), 0, None, format!("{address}: no answer yet"));
         }
         for &shard in self.shards.iter().filter(|&&it| routes.address(it) != self.routes.address(it)) {
             let successor = self.routes.successors.iter().find(|it| it.0 == shard);
@@ -105,10 +105,10 @@ impl Servers {
                 self.handle_replies(id, replies, lane);
             }
             ConnectionNews::Slow => self.tell_of_slow_link(id, lane),
-            ConnectionNews::Disconnected { why, has_timed_out } => {
+            ConnectionNews::Disconnected { why, timed_out } => {
                 let server = self.servers.remove(&id).expect("it was just found");
                 tracing::debug!(why, "lost a server");
-                self.dial(server.address, server.failures + 1, has_timed_out, why);
+                self.dial(server.address, server.failures + 1, timed_out, why);
                 std::mem::take(&mut self.handed_over).into_iter().for_each(|it| lane.handle_link(it, false));
                 self.publish(lane);
             }
@@ -193,12 +193,12 @@ impl Servers {
         }
     }
 
-    fn dial(&mut self, address: String, failures: u32, doubts_path: bool, why: String) {
+    fn dial(&mut self, address: String, failures: u32, last: Option<TimedOut>, why: String) {
         let config = &self.shared.config;
         let named_ids =
             config.cache.named_ids() * self.shards.len() / config.shards as usize / self.server_count.max(1);
         let connection =
-            Connection::open(&self.shared, self.lane, &address, named_ids, backoff(failures), doubts_path);
+            Connection::open(&self.shared, self.lane, &address, named_ids, backoff(failures), last);
         let (trouble, progress) = (Some(why), SendProgress::default());
         let server = Server { address, connection, failures, trouble, progress, written_bytes: 0 };
         self.servers.insert(server.connection.id, server);
