@@ -487,6 +487,12 @@ def test_a_host_that_has_flushed_is_named_as_a_holder_again_before_any_shards_tu
     assert count_holders() == 0
     team.train(1)
     assert count_holders() == 2
+    team.each(lambda it: it.job.tables[0].client.flush())
+    # After a window without gradients, a flush has nothing to send.
+    team.each(lambda it: [it.job.step([]) for _ in range(8)])
+    assert team.job.stats().stride == 8
+    team.each(lambda it: it.job.tables[0].client.flush())
+    assert count_holders() == 0
     team.finish()
 
 

@@ -78,6 +78,7 @@ impl Shard {
                 if self.leaves_at.is_some() { self.dirty_tables(lane, tables) } else { tables.to_vec() };
             changed.into_iter().for_each(|table| self.count_unrepeatable(lane, table));
             drop_copies(lane, self, tables);
+            self.tell_of_empty_window(lane);
         } else if self.watermark.holds_any() {
             slots = lane
                 .directory

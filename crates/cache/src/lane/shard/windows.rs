@@ -109,6 +109,16 @@ impl Shard {
         lane.unpin_all(&mut self.share, &due, |&slot| slot);
     }
 
+    /// A shard must assume that a host in windows holds gradients, until a push outside them says otherwise.
+    pub(super) fn tell_of_empty_window(&mut self, lane: &mut Common) {
+        let is_untold =
+            self.windows.as_ref().is_some_and(|it| it.earlier_pushes == self.stream.pushes.count());
+        if is_untold && !self.watermark.holds_any() {
+            writing::push_nothing(lane, self);
+            self.flushes.always_await(self.stream.pushes.count());
+        }
+    }
+
     /// Takes what the shard has said of the hot rows of the window that ends at `turn`.
     pub(super) fn hear_of_hot_rows(
         &mut self,
