@@ -1,6 +1,6 @@
 """Warning, once for each table of a client, that it is trained in a way that may hurt the model."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from embank import _native
@@ -16,11 +16,20 @@ class Harms:
         self._updates: dict[str, int] = {}
         self._trained: dict[str, _native.Table] = {}
         self._harmless: dict[object, int] = {}
+        self._foreign_writes_at_leaving: dict[str, int] = {}
 
     def excuse_earlier_writes(self, name: str, table: _native.Table) -> None:
         """Others' writes so far harm nobody if this client has only read, as when each rank loads in turn."""
         if name not in self._trained and _native.harmed([table])[0]:
             self._harmless[table.identity()] = parse_stats(table.stats(recent=True)).foreign_writes
+
+    def note_left(self, names: Iterable[str]) -> None:
+        """Until this client trains these tables of a closed job again, others' writes harm nobody."""
+        for name in names:
+            self._updates.pop(name, None)
+            self._foreign_writes_at_leaving[name] = 0
+            if (table := self._trained.get(name)) and _native.harmed([table])[0]:
+                self._foreign_writes_at_leaving[name] = parse_stats(table.stats(recent=True)).foreign_writes
 
     def note_updates(self, updates: _native.Updates) -> None:
         """Every so often this checks their tables."""
@@ -47,7 +56,10 @@ class Harms:
                 "flush or drain before a long pause, or raise ttl or max_rows"
             )
             self.warn(name, harm, verb, guide="retention")
-        if stats.foreign_writes > self._harmless.get(table.identity(), 0):
+        foreign_writes = stats.foreign_writes
+        if name not in self._updates:
+            foreign_writes = self._foreign_writes_at_leaving.get(name, foreign_writes)
+        if foreign_writes > self._harmless.get(table.identity(), 0):
             harm = (
                 "someone else is writing it too, and neither sees the other's latest steps. All workers that "
                 "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"

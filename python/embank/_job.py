@@ -321,6 +321,7 @@ class Job:
             self._client._forget(self)
             if was_open and not self._connection.native.is_forked():
                 _holders.note_left(self)
+                self._client._harms.note_left(table.name for table in self.tables)
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

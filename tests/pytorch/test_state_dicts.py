@@ -623,7 +623,6 @@ def test_ranks_with_different_numbers_of_tables_load_their_states(client, tmp_pa
 @pytest.mark.parametrize("synchronous", [True, False])
 def test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows(client, synchronous):
     best, first_has_loaded = plain(seed=1).state_dict(), threading.Event()
-    have_drained = threading.Barrier(2, timeout=60)
 
     def host(number, model):
         table = model[0].table
@@ -635,7 +634,6 @@ def test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows(client, synchro
             first_has_loaded.set()
             served = model[0](IDS).detach()
             optimizer.drain()
-            have_drained.wait()  # To a host that has left the job, its colleague's pushes are a stranger's.
             return served, model.state_dict()["0.weight"]
 
     exact = embank.CacheConfig(wire="f32")
