@@ -220,14 +220,12 @@ def test_a_save_without_a_dead_hosts_gradients_says_so(connect, tmp_path, is_rep
         peer.join()
     if is_replaced:
         with own.job("run", model[0].tables, hosts=2) as job, join(connect(), "run", 1) as newcomer:
-            for _ in range(3):
-                step(newcomer)
-                step(job)
+            train(job, newcomer)
             with ThreadPoolExecutor() as pool:
                 list(pool.map(embank.Job.drain, [job, newcomer]))
     clock = Mock(monotonic=lambda: 0.0, sleep=time.sleep)
     with patch.object(_gate, "time", clock), pytest.warns(RuntimeWarning, match="host 1 of the job 'run'"):
-        assert saved(model, tmp_path).min() < 3
+        assert saved(model, tmp_path).min() < 3 * (1 + is_replaced)
 
 
 @pytest.mark.parametrize("keep", [saved, copied])
