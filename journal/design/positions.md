@@ -23,6 +23,9 @@ A round's log entry has it once. A program that never saves sends none. Speed wa
 
 **A wrong guess.** We first took a run that no table knew for one that had not stepped since its save. A program that saves, connects anew and trains on without a resume tells no position, and had 2,083 steps replayed. Such steps now go by the tables' own counts, with a margin for the longest stride.
 
+**A second reading** found three mistakes in the first version, and a tester found the first two as well. A roll-back took its attempt only from the restored tables, so a table that the run had gained since refused every push.
+A loop that was left after a resume inside it counted as a `break`. And a state that held both a loader and its `prefetch` lost the skip.
+
 ## The cost
 
 - A host that delivers after the restart has taken over loses its held gradients, and is told. The restart waits up to 3 s for the hosts of a synchronous job that still hold some.

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -161,9 +162,10 @@ def test_keeping_going_skips_the_data_that_the_rows_have_seen(cluster, tmp_path)
         tmp_path / "out",
     )
     arguments = [cluster.address, "--device", "cpu", "--data", data, "--batch", 10, "--report", report]
-    # The second run trains three steps that no save has, as one that crashed does.
-    for more in ["--steps", 4, "--checkpoints", folder], ["--steps", 3]:
-        assert run("train.py", *arguments, *more).returncode == 0
+    assert run("train.py", *arguments, "--steps", 4, "--checkpoints", folder).returncode == 0
+    # The second run trains three steps that no save in the folder has, as one that crashed does.
+    shutil.copytree(folder, tmp_path / "lost")
+    assert run("train.py", *arguments, "--steps", 7, "--checkpoints", tmp_path / "lost").returncode == 0
     done = run("train.py", *arguments, "--checkpoints", folder, "--on-restart", "keep going")
     assert "resumed at step 7" in done.stderr
     assert [it["samples"] for it in json.loads(report.read_text())["ranks"]] == [30]

@@ -324,3 +324,57 @@ def test_colleagues_in_a_declared_job_do_not_shut_each_other_out(client, start, 
     for it in hosts:
         it.train("a")
     assert counts(client, "a") == [pytest.approx(2, abs=0.01)]
+
+
+def test_a_roll_back_allows_for_a_table_that_the_run_has_gained_since_that_save(client, start, tmp_path):
+    save(tmp_path, start("a").state)
+    resume(tmp_path, (job := start("a", "b")).state, tables="skip ahead", strict=False)
+    job.train("a", "b", steps=20)
+    resume(tmp_path, (job := start("a", "b")).state, tables="roll back", strict=False)
+    job.train("a", "b")
+    save(tmp_path, job.state)
+    job.train("a", "b", steps=2)
+    assert resume(tmp_path, start("a", "b").state, tables="skip ahead").steps_ahead == 2
+
+
+@pytest.mark.parametrize("resumes_in_its_loop", [False, True])
+def test_neither_a_second_key_for_the_loader_nor_a_resume_inside_its_loop_spoils_the_count(
+    client, tmp_path, resumes_in_its_loop
+):
+    optimizer, day = Optimizer(model := counting(client)), Day(0)
+    state = {"model": model, "batches": (batches := prefetch(day, model, after_stop="restart")), "day": day}
+
+    def train(last, then=lambda: None):
+        for ids in batches:
+            optimizer.zero_grad()
+            (-model(ids).sum()).backward()
+            optimizer.step()
+            if int(ids) == 2:
+                save(tmp_path, state)
+            if int(ids) == last:
+                return then()
+
+    if resumes_in_its_loop:
+        train(5, partial(resume, tmp_path, state, tables="roll back"))
+    train(8)
+    resume(tmp_path, state, tables="skip ahead")
+    assert [int(it) for it in batches] == [*range(9, DAY)]
+
+
+def test_a_job_that_began_from_anothers_save_is_its_own_once_it_has_saved_elsewhere(client, start, tmp_path):
+    save(tmp_path / "production", (production := start("a")).state)
+    resume(tmp_path / "production", (second := start("a")).state, tables="keep going")
+    save(tmp_path / "second", second.state)
+    production.train("a", steps=20), second.train("a", steps=5)
+    assert resume(tmp_path / "second", start("a").state, tables="skip ahead").steps_ahead == 5
+    production.train("a")
+    assert counts(client, "a") == [26]
+
+
+def test_a_restart_that_has_taken_over_stays_in_its_run_wherever_it_saves(start, tmp_path):
+    save(tmp_path / "first", start("a").state)
+    resume(tmp_path / "first", (job := start("a")).state, tables="skip ahead")
+    for name in "second", "third":
+        job.train("a", steps=2)
+        save(tmp_path / name, job.state)
+    assert resume(tmp_path / "first", start("a").state, tables="skip ahead").steps_ahead == 4

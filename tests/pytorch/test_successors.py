@@ -19,7 +19,7 @@ from counters import IDS, counters, counts, program
 import embank
 from embank.serving import Reader
 from embank.torch import resume, save
-from embank.torch.saves import _resume, _save_lock, _save_writer
+from embank.torch.saves import _resume, _save_lock, _save_writer, _saver
 from embank.torch.saves._save_folder import SaveFolder
 
 pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
@@ -550,3 +550,10 @@ def test_a_job_that_resumes_amid_its_own_background_save_takes_that(start, tmp_p
     job.train()
     job.save(2)
     assert steps(tmp_path) == [2]
+
+
+def test_a_colleague_stays_one_however_many_terms_have_passed(play, start, monkeypatch):
+    monkeypatch.setattr(_saver, "_SEATS_IN_A_SAVE", 3)
+    later = " ".join(f"term:{it} train dense:{it}" for it in range(2, 8))
+    play(f"a resume term:1:0:2, b resume term:1:1:2 dense:1, a {later}")
+    assert start().resume()["step"] == 7

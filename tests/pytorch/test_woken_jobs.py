@@ -9,6 +9,7 @@ from counters import counts, program
 
 import embank
 from embank.torch import resume, save
+from embank.torch.saves import _announcement
 from embank.torch.saves._save_folder import SaveFolder
 
 pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
@@ -232,3 +233,18 @@ def test_rows_that_a_save_without_rows_has_replaced_are_taken_only_by_name(other
     with pytest.raises(embank.Conflict, match="has no rows"):
         new.resume("roll back")
     assert start().resume("roll back", embank.saves(tmp_path)[0]).steps_and_rows() == (2, 2)
+
+
+def test_an_announcement_that_the_folder_has_refused_is_made_in_a_later_step(start, monkeypatch):
+    def fail(*_):
+        raise embank.FileError("out of reach", path="")
+
+    old, new = start().resume().train().save(), start().resume()
+    monkeypatch.setattr(_announcement, "_RETRY_AFTER", 0, raising=False)
+    with monkeypatch.context() as patch:
+        patch.setattr(_announcement, "Listing", fail)
+        new.train()
+    new.train()
+    old.train().save()
+    with pytest.raises(embank.Conflict, match="Choose"):
+        start().resume("roll back")

@@ -121,6 +121,7 @@ impl RestoreOptions {
         spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
         if spec.storage != saved.spec.storage {
             moment.moment = moment.moment.stored_as(spec.storage);
+            moment.roundings = moment.roundings.saturating_add(1);
         }
         Ok(SavedTable { name: name.into(), spec, salt, moment: Some(moment), ..saved })
     }
@@ -447,6 +448,7 @@ impl Restore<'_> {
                     branch: then.branch,
                     updates: then.updates,
                     edits: then.edits,
+                    roundings: then.roundings,
                 },
             }
         });

@@ -41,6 +41,7 @@ impl WarmStart {
                     updates: 0,
                     steps: 0,
                     edits: 0,
+                    roundings: 0,
                 };
                 (saved.updates, saved.candidates, saved.round_history, saved.retention_counts) =
                     Default::default();

@@ -22,6 +22,9 @@ pub struct TableMoment {
     /// Rises with each deletion of rows and each reset of the optimizer's state.
     #[serde(default)]
     pub edits: u64,
+    /// How many restores have changed the storage of its rows since those were last trained. Earlier releases did not count them.
+    #[serde(default)]
+    pub roundings: u32,
 }
 
 impl TableMoment {
@@ -29,7 +32,15 @@ impl TableMoment {
     pub fn new(cluster: ClusterId, history: History, table: TableId, stats: &TableStats) -> Self {
         let TableStats { moment, updates, steps, overwrites, .. } = *stats;
         let edits = stats.retention.rows_deleted.saturating_add(stats.state_reset_at.0);
-        Self { moment, branch: hash(&(cluster, history, table, overwrites)), updates, steps, edits }
+        let roundings = if updates == stats.origin.updates { stats.origin.roundings } else { 0 };
+        Self {
+            moment,
+            branch: hash(&(cluster, history, table, overwrites)),
+            updates,
+            steps,
+            edits,
+            roundings,
+        }
     }
 
     /// The text that state dicts keep, and that `embank.Moment` reads. Its first part names the rows.

@@ -22,8 +22,9 @@ const MAX_CACHE_THREADS: usize = 1024;
 type MomentAndPast = (String, Vec<String>, Option<(u64, u64, u64)>);
 type Holder = (Option<u64>, Option<(u64, u32)>, Option<u64>, bool);
 
-/// A model still fits rows that so many restores have rounded, with no training between them.
-const ROUNDINGS: usize = 8;
+/// A model still fits rows that restores have rounded, with no training between them. It allows for so many more than the
+/// table has counted, since earlier releases and warm starts count none.
+const UNCOUNTED_ROUNDINGS: u32 = 8;
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -205,7 +206,7 @@ impl Client {
                 stats.origin.edits,
             ));
             let mut earlier = moment;
-            let unrounded = (0..ROUNDINGS).map(|_| {
+            let unrounded = (0..UNCOUNTED_ROUNDINGS + moment.roundings.min(1 << 16)).map(|_| {
                 earlier.moment = earlier.moment.unrounded();
                 earlier.text(&info.spec)
             });

@@ -303,6 +303,8 @@ pub struct Origin {
     pub updates: u64,
     /// What tells apart its states that have as many.
     pub edits: u64,
+    /// How many restores have changed the storage of its rows since those were last trained.
+    pub roundings: u32,
 }
 
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.

@@ -118,6 +118,8 @@ class Tally:
     skip_key: str | None = None
     """What is left to skip if a later loader may have to, and where in the state it began."""
     claim: Claim | None = None
+    guest_at: str | None = None
+    """The folder that it has resumed from beside a job that may be alive, until its first save."""
     seat: tuple[int, bool] | None = None
     """Its slot at the last step, and whether its colleagues may restart without it."""
     in_step: list[frozenset[str]] | None = None

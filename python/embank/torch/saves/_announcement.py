@@ -20,6 +20,8 @@ from embank.torch.tensors._moments import record_of
 
 _OPEN: WeakKeyDictionary[Client, dict[str, _Announcement]] = WeakKeyDictionary()
 """By URL."""
+# A failed write is tried again after so many times as long as it took.
+_RETRY_AFTER = 50
 
 
 def announce_at_first_step(
@@ -30,15 +32,15 @@ def announce_at_first_step(
 
 
 def announce_step(client: Client, tables: Sequence[Table]) -> None:
-    """Call it before each step of an optimizer of these tables. Training goes on if the folder fails."""
+    """Call it before each step of an optimizer of these tables. A failed write is tried again later."""
     announcements = _OPEN.get(client, {})
     for url, announcement in list(announcements.items()):
-        try:
-            is_open = announcement.update(client, tables)
-        except FileError:
-            is_open = False
-        if not is_open:
-            del announcements[url]
+        if (began := time.monotonic()) >= announcement.retry_at:
+            try:
+                if not announcement.update(client, tables):
+                    del announcements[url]
+            except FileError:
+                announcement.retry_at = began + _RETRY_AFTER * (time.monotonic() - began)
 
 
 class _Announcement:
@@ -49,6 +51,7 @@ class _Announcement:
         self._untouched: list[int] = []
         self._last_seat: object = None
         self._file: str | None = None
+        self.retry_at = 0.0
 
     def update(self, client: Client, tables: Sequence[Table]) -> bool:
         """Writes the file, and again in each new term, where the trainer that saves may first meet this one.
@@ -74,14 +77,14 @@ class _Announcement:
             saver.epoch,
             self._seen,
             self._began,
-            seats_of(client),
+            saver.seats_to_note(seats_of(client), listing),
             description,
             self._untouched,
             self._cluster,
         )
         name = file_name(last, f"trainer-{uuid.uuid4().hex}")
         files.publish(name, json.dumps(trainer._asdict()).encode())
-        if self._file:
-            files.remove(self._file)
-        self._file, self._last_seat = name, client._seats[-1:]
+        earlier, self._file, self._last_seat = self._file, name, client._seats[-1:]
+        if earlier:
+            files.remove(earlier)
         return True

@@ -181,7 +181,7 @@ def save(
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
         saved["uses"] = uses_on_ranks(state, banks, ranks)
-        saved["position"], saved["ranks"] = record_position(banks, state, ranks), ranks.size
+        saved["position"], saved["ranks"] = record_position(banks, state, url, ranks), ranks.size
         if wait:
             return ranks.on_first(lambda: writer.finish(saved, notes))
         ranks.on_all(lambda: saved.update(_copy(saved) if ranks.is_first else {}))

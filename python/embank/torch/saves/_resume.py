@@ -290,7 +290,7 @@ class _Resuming:
             for key, it in targets.items()
         }
         self._wanting_rows = list(self._copies)
-        self.restart = Restart(saved, ranks)
+        self.restart = Restart(saved, url, ranks)
 
     @property
     def client(self) -> embank.Client:
@@ -324,7 +324,7 @@ class _Resuming:
                 self.client, self.names, bool(roll_back.names), self._notes.elsewhere
             )
         )
-        self.restart.roll_back(self.client, roll_back.names)
+        self.restart.roll_back(self._banks(), self._ownership().trainable)
         self._finish()
 
     def keep_going(self, *, skips: bool) -> int:

@@ -72,6 +72,7 @@ class SaveWriter:
             self._folder, timeout = SaveFolder(self._url), self._client._options["timeout"]
             has_lock = self._has_rows and stack.enter_context(_save_lock.locked(self._url, timeout))
             listing = self._listing()
+            self._history["seats"] = self._saver.seats_to_note(self._history["seats"], listing)
             self._about: dict[str, Any] = {"token": self._token, "has_rows": self._has_rows}
             self._about |= {"cluster": self._cut.cluster, "coordinators": self._cut.transfers.coordinators()}
             self._about |= self._saver.admit(

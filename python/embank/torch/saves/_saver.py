@@ -74,18 +74,19 @@ class Saver:
         self._came_after: list[float | None] = [None, client._connected_at]
         """The highest number that the folder had when this program resumed, if it has, and the time."""
         self._has_resumed = False
+        self._shared: list[list[Any]] = []
         self._steps_at_resume, self._first_steps = 0, {0}
 
     @staticmethod
     def of(client: Client, url: str) -> Saver:
         savers = _program(client).savers
-        return savers.get(place := _place(url)) or savers.setdefault(place, Saver(client, url))
+        return savers.get(place := place_of(url)) or savers.setdefault(place, Saver(client, url))
 
     @staticmethod
     def after_resume(client: Client, url: str, listing: Listing, save: Entry | None, ahead: int) -> Saver:
         """The program chose the ``save`` in this ``listing``, and the rows are so many steps ``ahead``."""
         program = _program(client)
-        saver = program.savers[_place(url)] = Saver(client, url)
+        saver = program.savers[place_of(url)] = Saver(client, url)
         saver._take_over(listing, listing.epoch)
         saver._steps_at_resume = program.steps
         if save:
@@ -133,6 +134,15 @@ class Saver:
         maker = {"program": self.id, "namespace": self._namespace, "came_after": self._came_after}
         return {"epoch": epoch, "step": step, **maker}
 
+    def seats_to_note(self, seats: list[list[Any]], listing: Listing) -> list[list[Any]]:
+        """The latest ``seats``, after all earlier ones that show who in the folder has been a colleague."""
+        theirs = [it.about.get("seats", [])[-1:] for it in listing.complete if not self.has_made(it)]
+        theirs += [it.seats for it in listing.trainers.values() if it.program != self.id]
+        terms, latest = {tuple(it[:2]) for its in theirs for it in its}, seats[-_SEATS_IN_A_SAVE:]
+        shared = dict.fromkeys(tuple(it) for it in [*self._shared, *seats] if tuple(it[:2]) in terms)
+        self._shared = [list(it) for it in shared]
+        return [it for it in self._shared if it not in latest] + latest
+
     def has_made(self, save: Entry) -> bool:
         return save.about.get("program") == self.id
 
@@ -161,8 +171,7 @@ class Saver:
 
 def seats_of(client: Client) -> list[list[Any]]:
     """The client's latest seats in declared jobs. They show other programs that it trains in the same job."""
-    seats = dict.fromkeys(it for it in client._seats if not is_optimizers(it.job))
-    return [list(it) for it in seats][-_SEATS_IN_A_SAVE:]
+    return [list(it) for it in dict.fromkeys(client._seats) if not is_optimizers(it.job)]
 
 
 def next_epoch(listing: Listing) -> int:
@@ -181,5 +190,5 @@ def _program(client: Client) -> _Program:
     return _PROGRAMS.get(client) or _PROGRAMS.setdefault(client, _Program())
 
 
-def _place(url: str) -> str:
+def place_of(url: str) -> str:
     return url.rstrip("/") if url.startswith("s3://") else os.path.realpath(url)

@@ -19,6 +19,7 @@ from embank.torch.modules._table_module import live_modules
 from embank.torch.prefetching._prefetch import loaders_in
 from embank.torch.prefetching._tally import Claim, Counts, Program, Skip, Tally, highest
 from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves._saver import place_of
 from embank.torch.state._ownership import on_any_rank
 from embank.torch.tensors._bank import Bank
 
@@ -48,18 +49,26 @@ def slot_of(ranks: Ranks, is_synchronous: bool) -> int:
     return 0 if is_synchronous else 1 + ranks.rank % _SLOTS
 
 
-def record_position(banks: Sequence[Bank], state: Mapping[str, Any], ranks: Ranks) -> dict[str, Any]:
-    """For a save. A program's first begins a run. Every rank calls it."""
+def record_position(
+    banks: Sequence[Bank], state: Mapping[str, Any], url: str, ranks: Ranks
+) -> dict[str, Any]:
+    """For a save. Every rank calls it.
+
+    A program's first save begins a run, unless it has taken one over, or has joined that of this folder.
+    """
     client, names = banks[0].client, on_any_rank((name for it in banks for name in it.names), ranks)
     program, loaders = Program.of(client), loaders_in(state)
     for source in loaders.values():
         source.is_saved = True
     program.count_batches(is_step=False)
-    known = program.over(names)
-    run = ranks.from_first(known[-1].run if known else uuid.uuid4().int >> 64)
+    known, new = program.over(names), uuid.uuid4().int >> 64
+    if known and known[-1].guest_at not in (None, place_of(url)):
+        known[-1].run, known[-1].attempt, known[-1].claim = ranks.from_first(new), 1, None
+    run = ranks.from_first(known[-1].run if known else new)
     tally = known[-1] if known and known[-1].run == run else Tally(run, set())
     program.tallies = [it for it in program.tallies if it is not tally] + [tally]
-    tally.names, tally.in_step = tally.names.union(names), None
+    tally.names, tally.in_step, tally.guest_at = tally.names.union(names), None, None
+    program.tell(client)
     sources = [it.source for it in program.loops if it.is_counted or it.source.is_saved]
     tally.source = tally.source or next(map(ref, sources or loaders.values()), None)
     trainers = [it.trainer for it in banks if it.trainer]
@@ -82,7 +91,7 @@ def record_position(banks: Sequence[Bank], state: Mapping[str, Any], ranks: Rank
 class Restart:
     """One rank's way from a save to where its tables are."""
 
-    def __init__(self, saved: Mapping[str, Any], ranks: Ranks) -> None:
+    def __init__(self, saved: Mapping[str, Any], url: str, ranks: Ranks) -> None:
         """A save of 0.5 or earlier begins a run that all of its restarts agree on."""
         skips = {key: {"batches": it} for key, it in saved.get("unskipped", {}).items()}
         start = {"counts": (), "loops": 0, "is_in_loop": False, "skips": skips}
@@ -94,7 +103,7 @@ class Restart:
         self._own = position["ranks"][ranks.rank] if self._is_same_size else slowest
         self._saved_ranks: int = saved.get("ranks", ranks.size)
         self._then = self._now = Counts(*self._own["counts"])
-        self._attempt = 1
+        self._attempt, self._url, self._is_guest = 1, url, False
         self._claim: Claim | None = None
         self.steps_taken = 0
         """Those of ``steps_ahead`` that are known to have been taken."""
@@ -118,8 +127,21 @@ class Restart:
                 if self.run in runs and table.stats().updates_pending:
                     table._open().deliver()
 
-    def roll_back(self, client: Client, names: Collection[str]) -> None:
-        self._attempt = self._ranks.on_first(lambda: _find(client, self.run, names).attempt) or 1
+    def roll_back(self, banks: Sequence[Bank], trainable: Collection[str]) -> None:
+        """A table that has not been restored may know of later positions, and the job must pass those."""
+        found = self._ranks.on_first(lambda: _find(banks[0].client, self.run, trainable))
+        self._attempt, self._then = self._latest_attempt(banks), self._highest(found)
+        self._now = self._then
+        self._own = self._own | {"loops": max(self._own["loops"], self._then.loops_at_break)}
+
+    def _latest_attempt(self, banks: Sequence[Bank]) -> int:
+        """In any table, since a frozen one may be trained later."""
+        names = on_any_rank((name for it in banks for name in it.names), self._ranks)
+        return self._ranks.on_first(lambda: _find(banks[0].client, self.run, names).attempt) or 1
+
+    def _highest(self, found: Found) -> Counts:
+        own = (0, slot_of(self._ranks, False)) if self._is_same_size else range(len(found.slots))
+        return highest([self._then, *(it for slot, it in enumerate(found.slots) if slot in own)])
 
     def go_on(
         self, banks: Sequence[Bank], own: Collection[str], counted: int, margin: int, *, skips: bool
@@ -129,20 +151,17 @@ class Restart:
         unfrozen = [it for it in banks if it.weight().requires_grad]
         trained = on_any_rank((n for it in unfrozen if it.trainer for n in it.names if n in own), ranks)
 
-        def find() -> tuple[Found, int]:
-            found = _find(client, self.run, own)
-            attempt = (found.attempt >> _RANDOM_BITS) + 1 << _RANDOM_BITS | uuid.uuid4().int % 2**_RANDOM_BITS
-            if skips and trained:
-                _shut_out(client, self.run, attempt, trained)
-                found = _find(client, self.run, own)._replace(attempt=attempt)
-            return found, attempt
-
-        found, attempt = ranks.on_first(find)
-        self._attempt = found.attempt or 1
+        self._attempt = self._latest_attempt(banks)
+        attempt = (self._attempt >> _RANDOM_BITS) + 1 << _RANDOM_BITS | uuid.uuid4().int % 2**_RANDOM_BITS
+        attempt = ranks.from_first(attempt)
+        if skips and trained:
+            ranks.on_first(lambda: _shut_out(client, self.run, attempt, trained))
+            self._attempt = attempt
+        found = ranks.on_first(lambda: _find(client, self.run, own))
+        self._is_guest = not (skips and trained)
         if skips and not trained:
             self._claim = Claim(attempt, sorted(own), found.slots)
-        own_slots = (0, slot_of(ranks, False)) if self._is_same_size else range(len(found.slots))
-        now = highest([self._then, *(it for slot, it in enumerate(found.slots) if slot in own_slots)])
+        now = self._highest(found)
         self.steps_taken = ahead = now.steps - self._then.steps
         if is_unknown := self.is_told and not found.slots:  # Whoever has trained since had not resumed.
             margin = margin and MARGIN * _LONGEST_STRIDE
@@ -163,6 +182,7 @@ class Restart:
         names = set(on_any_rank((name for it in banks for name in it.names), self._ranks))
         (program := Program.of(client)).count_batches(is_step=False)
         tally = Tally(self.run, names, self._attempt, loops=self._own["loops"], claim=self._claim)
+        tally.guest_at = place_of(self._url) if self._is_guest else None
         steps, batches = self.steps_ahead, now.batches - then.batches
         if len(per_step) > 1 and batches > steps * max(per_step.values()):
             raise ValueError(
@@ -171,7 +191,14 @@ class Restart:
             )
         # Fewer ranks take more steps over the same data. More ranks may have smaller batches.
         scale = max(1, (now.rank_steps - then.rank_steps) / (steps * size)) if steps else 1
-        for key, source in loaders_in(state, self._own["skips"]).items():
+        for loop in (it for it in program.loops if not it.names.isdisjoint(names)):
+            loop.uncounted, loop.is_counted, loop.is_trained_on = (
+                0,
+                False,
+                False,
+            )  # To leave it now is no break.
+        loaders = loaders_in(state, self._own["skips"]).items()
+        for key, source in sorted(loaders, key=lambda it: it[0] in per_step):  # Two keys may have one loader.
             skip = source.skip = _scaled(Skip(**self._own["skips"].get(key, {})), self._saved_ranks / size)
             source.is_saved, skip.is_in_loop = True, self._own["is_in_loop"]
             if key in per_step and not (batches and len(per_step) == 1):
@@ -214,7 +241,7 @@ def take_over(client: Client, names: Collection[str], *, shuts_out: bool) -> Non
                     "the job that saved has trained on since this program resumed, so steps_ahead is too "
                     "low. Resume again, after making the optimizer."
                 )
-            tally.claim = None
+            tally.claim = tally.guest_at = None
 
 
 def _find(client: Client, run: int, names: Collection[str]) -> Found:

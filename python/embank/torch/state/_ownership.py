@@ -7,11 +7,12 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import asdict, dataclass, field
 from typing import Any, TypeVar
 
-from embank import Checkpoint, Client, Moment
+from embank import Checkpoint, Client, Moment, Table
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.state import _migration
 from embank.torch.state._runs import cluster_of, join_run, note_save, noted_tables, run_at, run_on
+from embank.torch.tensors import _fingerprints
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import UNKNOWN, has_been_updated, is_untrained, record_of
 
@@ -41,7 +42,7 @@ class Notes:
         banks: Sequence[Bank], moments: Mapping[str, Moment], cluster: int | None, url: str, ranks: Ranks
     ) -> Notes:
         tables = [table for it in banks for table in it.tables]
-        aliases = (it for table in tables for it in record_of(table).named - {UNKNOWN})
+        aliases = (it for table in tables for it in _aliases_of(table, ranks))
         run = run_at(tables[0].client, url)
         own = (it.name for it in tables), aliases, {*trained_here(banks), *run.trained}
         found = on_any_rank(((kind, it) for kind, its in enumerate(own) for it in its), ranks)
@@ -146,6 +147,17 @@ class Ownership:
                 f"leaves it as it is, and trains={sorted([*own, name])} rolls it back."
             )
         return sorted(chosen)
+
+
+def _aliases_of(table: Table, ranks: Ranks) -> set[str]:
+    """Only a provisional moment lacks steps of a synchronous job, and it may lack nothing else."""
+    named, is_whole = (
+        record_of(table).named - {UNKNOWN},
+        table.job.synchronous if table.job else ranks.size == 1,
+    )
+    heard = record_of(table).foreign_writes
+    drained = {it for it in named if it in heard and heard[it] == table.stats().foreign_writes}
+    return {it for it in named if not is_whole or it in drained or _fingerprints.is_old(it)}
 
 
 def trained_here(banks: Sequence[Bank]) -> list[str]:

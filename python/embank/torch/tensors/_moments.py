@@ -43,6 +43,8 @@ class TableRecord:
     """Whether it has been frozen under every optimizer of this program. ``None`` if it has had none."""
     named: set[str] = field(default_factory=set)
     """The moments that state dicts have named since the last step. A drain may have come between them."""
+    foreign_writes: dict[str, int] = field(default_factory=dict)
+    """For the provisional ones of those, how many writes by others this host had heard of by then."""
     resumed: frozenset[str] = frozenset()
     """The moments of the save that was resumed, until the next step."""
     restored_at: Moment | None = None
@@ -84,8 +86,13 @@ def moments_of(tables: Sequence[Table]) -> list[str]:
         its = [it for it in tables if it.client is client]
         with suppress(*REPLACED):
             flush_before_read(its)
-        with suppress(TableNotFound):
-            found.update(zip(its, client.moments([it.name for it in its]), strict=True))
+        while its:
+            try:
+                found.update(zip(its, client.moments([it.name for it in its]), strict=True))
+                break
+            except TableNotFound:
+                present = client._tables_among(it.name for it in its)
+                its = rest if (rest := [it for it in its if it.name in present]) != its else []
     texts = {table: provisional(str(it)) if table in lagging else str(it) for table, it in found.items()}
     return [texts.get(it, UNKNOWN) for it in tables]
 

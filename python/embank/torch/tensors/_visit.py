@@ -11,6 +11,7 @@ from embank import Table
 from embank.torch._errors import setting
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import UNKNOWN, moments_of, record_of
+from embank.torch.tensors._undrained import is_provisional
 
 
 @dataclass
@@ -46,5 +47,8 @@ def moments_to_save(tables: Sequence[Table]) -> list[str]:
         return [visit.moment_of(it) for it in tables]
     moments = moments_of(tables)
     for table, moment in zip(tables, moments, strict=True):
-        record_of(table).named.add(moment)
+        (record := record_of(table)).named.add(moment)
+        if is_provisional(moment):
+            record.foreign_writes = record.foreign_writes if len(record.named) > 1 else {}
+            record.foreign_writes[moment] = table.stats().foreign_writes
     return moments
