@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 import embank
-from harness import NO_CACHE, Cluster
-from known_issues import IDS, add_one, ones
+from harness import NO_CACHE, Cluster, Etcd
+from known_issues import IDS, add_one, counting_table, ones
 
 
 def values(cluster: Cluster) -> set[float]:
@@ -44,3 +44,31 @@ def test_its_callers_never_reach_the_original_servers(tmp_path: Path, early_serv
             assert (values(original), values(copy)) == ({1}, {2})
         finally:
             copy.kill_all()
+
+
+def test_a_trainer_follows_servers_that_move_to_another_of_its_coordinators(tmp_path: Path) -> None:
+    def start_servers(address: str) -> None:
+        cluster.address = address
+        for server in cluster.servers:
+            server.kill()
+        for server in cluster.servers:
+            server.args[server.args.index("--coordinator") + 1] = address
+            server.start()
+        cluster.wait_until_redundant()
+
+    with (
+        Etcd(tmp_path / "etcd") as etcd,
+        Cluster(tmp_path / "cluster", 3, 3, etcd=etcd, coordinators=2) as cluster,
+    ):
+        old, new = (both := cluster.address).split(",")
+        start_servers(old)
+        for coordinator in cluster.coordinators:  # So that they forget the servers' first lists.
+            coordinator.kill()
+            coordinator.start()
+        with embank.connect(both, cache=NO_CACHE, timeout=30) as client:
+            table = counting_table(client)
+            table.update(IDS, -ones(len(IDS), 1))
+            table.flush()
+            start_servers(new)
+            table.update(IDS, -ones(len(IDS), 1))
+        assert values(cluster) == {2}

@@ -62,6 +62,25 @@ async fn check(shared: Arc<Shared>, coordinators: Vec<String>, address: String) 
         }
         sleep(PAUSE).await;
     }
+    // A server hangs up on a host that has heard only from coordinators which it does not report to.
+    let dial = embank_link::connect(&address, &shared.options.security, Role::Counter);
+    if coordinators.len() > 1
+        && matches!(timeout(TRY_TIMEOUT, dial).await, Ok(Err(embank_link::Error::Closed)))
+    {
+        let calls = coordinators.into_iter().map(|it| timeout(TRY_TIMEOUT, hear_from(shared.clone(), it)));
+        JoinSet::from_iter(calls).join_all().await;
+    }
+}
+
+async fn hear_from(shared: Arc<Shared>, coordinator: String) -> Result<(), embank_link::Error> {
+    let mut link = embank_link::connect(&coordinator, &shared.options.security, Role::Worker).await?;
+    link.sender.send(&Call::Watch).await?;
+    if let Answer::Routes(routes) = link.receiver.receive().await?
+        && routes.cluster == shared.cluster
+    {
+        shared.options.security.note_routes(&routes.coordinators);
+    }
+    Ok(())
 }
 
 async fn tell(
