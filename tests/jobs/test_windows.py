@@ -20,6 +20,7 @@ from harness import Cluster, wait_until
 from harness.process import free_port, is_running, pause
 from harness.signals import Alarm, raise_alarm
 from harness.wire_tap import WireTap
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
 
@@ -516,3 +517,28 @@ def test_a_dropped_tables_announcements_do_not_hold_up_the_other_tables(connect,
     assert team.job.stats().stride == STRIDE
     connect().drop_table(team.job.tables[1].name)
     assert team.each(go_on) == [[1], [1]]
+
+
+@known_issue("In windows, a table that is dropped amid a step leaves the job stuck")
+def test_a_step_names_the_table_that_was_dropped_after_its_lookup(connect, name):
+    def step_on_and_on(trainer):
+        errors = []
+        for updates in all_updates[trainer.rank], all_updates[trainer.rank][:1], []:
+            try:
+                trainer.job.step(updates)
+            except (ValueError, embank.Error) as error:
+                errors.append(error)
+        return errors
+
+    team = Team(partial(connect, timeout=5), name, [1, 1])
+    team.train(12)
+    all_updates = team.each(Trainer.updates)
+    connect().drop_table(team.job.tables[1].name)
+    for trainer in team.trainers:
+        with pytest.raises(embank.TableDropped):
+            trainer.job.tables[1].read([1])
+    errors = [it for own in team.each(step_on_and_on) for it in own]
+    for trainer in team.trainers:
+        with suppress(embank.Error):
+            trainer.job.tables[0].client.close()
+    expect(not any("repeat it" in str(it) for it in errors), errors)
