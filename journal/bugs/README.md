@@ -6,6 +6,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Conversion, settings and prefetching
 
+- [Evaluation served deleted rows past the read delay](torch/snapshot-was-dated-after-its-read.md)
+- [A late module of a long forward pass served deleted rows](torch/late-module-served-old-rows.md)
+- [A large TorchRec batch that was edited in place was trained with its old ids](torch/large-batch-kept-its-old-ids.md)
+- [A table that was to be replaced passed for a rival's import](torch/old-table-passed-for-a-rivals-import.md)
+- [Two errors misled](torch/two-errors-misled.md)
 - [`revert` asked for terabytes](torch/revert-asked-for-terabytes.md)
 - [The example refused `.parquet.gzip`, and `True` as a label](torch/example-refused-everyday-files.md)
 - [The example turned scaled counts into 0](torch/example-wiped-scaled-counts.md)
@@ -114,6 +119,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### DDP, FSDP2 and other ranks
 
+- [FSDP2's `replicate` tried to allocate 16 TB](torch/replicate-allocated-a-whole-table.md)
+- [`GradScaler` crashed under FSDP2](torch/scaler-crashed-under-fsdp.md)
 - [FSDP2's `replicate` failed with an error about pruning](torch/replicate-of-fsdp2-took-the-table.md)
 - [A static graph crashed on a table outside the loss](torch/static-graph-met-an-unused-table.md)
 - [Under DDP and FSDP2, `.grad.data.mul_()` and `zero_grad()` in a callback missed the rows](torch/aliases-under-ddp-miss-the-rows.md)
@@ -180,6 +187,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [`warm_start` wiped a frozen table that another job trains](torch/warm-start-wiped-anothers-table.md)
+- [`warm_start` took rows of another modulus](torch/fork-took-rows-of-another-modulus.md)
+- [`warm_start` refused a collection that release 0.4 had saved](torch/fork-refused-an-old-collection.md)
+- [`warm_start` gave every rank the first rank's weights](torch/fork-gave-all-ranks-the-first-ones-weights.md)
+- [After a feature was retired, `resume` gave the next ones their neighbours' rows](torch/feature-got-its-neighbours-rows.md)
+- [A checkpoint that could not be read for a moment went unchecked](torch/unreadable-checkpoint-went-unchecked.md)
+- [One process rolled back to other bits](torch/one-process-rolled-back-to-other-bits.md)
+- [A loss before a restore that failed went untold](torch/loss-before-a-failed-restore-went-untold.md)
 - [Under a new prefix, `strict=False` gave dense weights without their rows](torch/new-prefix-got-no-saved-rows.md)
 - [A resume beside an idle job skipped 66 batches](torch/resume-beside-an-idle-job.md)
 - [A roll-back of a frozen model kept later rows](torch/frozen-roll-back-keeps-later-rows.md)
@@ -764,6 +779,19 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Exports, imports and readers
 
+- [A traced scorer kept the example's rows](torch/traced-scorer-kept-the-examples-rows.md)
+- [A scorer followed a version with another number of buckets, pooling or padding](torch/scorer-took-other-buckets.md)
+- [A scorer of a TorchRec model got its columns in another order](torch/scorer-had-another-order-of-columns.md)
+- [A scorer of a TorchRec model dropped the weights of ids](torch/scorer-dropped-the-weights-of-ids.md)
+- [A scorer could not run a model that reads a small table's weight](torch/scorer-could-not-read-a-small-weight.md)
+- [An exported bag pooled ids beyond its last offset](torch/exported-bag-pooled-beyond-its-last-offset.md)
+- [An export with one example tensor for all features read only one](torch/export-read-one-of-its-inputs.md)
+- [A version took an earlier model's bound on ids](checkpoints/version-took-an-earlier-models-bound.md)
+- [A pin that did not fit ended the scorer](checkpoints/unfit-pin-ended-the-scorer.md)
+- [A padding id that was declared in an outage was forgotten](checkpoints/padding-declared-in-an-outage-was-forgotten.md)
+- [Under torchft a version mixed two steps](checkpoints/version-under-torchft-mixed-two-steps.md)
+- [`export` failed on TorchRec's features](torch/export-failed-on-jagged-features.md)
+- [A scorer asked `embank serve` for more than an answer holds](checkpoints/scorer-asked-for-too-large-an-answer.md)
 - [Readers gave an untrained row for an id that TorchRec trains as row 0](checkpoints/reader-ignored-num-embeddings.md)
 - [An import finished without a rank's receipt](checkpoints/import-finishes-without-a-receipt.md)
 - [An import joined a model's different tables](checkpoints/import-joins-a-models-shards.md)

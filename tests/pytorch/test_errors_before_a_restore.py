@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 import torch
+from ranks import on_ranks
 from torch import nn
 
 import embank
@@ -38,6 +39,26 @@ def test_updates_that_were_lost_before_a_restore_that_fails_are_reported(client,
         else:
             call()
     assert not losses
+
+
+def lose_updates_in_the_jobs_close(folder, table, rank):
+    def close():
+        real()
+        raise embank.UpdatesLost("one was refused")
+
+    optimizer = embank.torch.Optimizer(model := embank.torch.Embedding(table))
+    embank.torch.save(folder / "save", {"model": model})
+    failure = embank.Unavailable("the restore has failed")
+    real, optimizer.job.close = optimizer.job.close, close
+    with (
+        mock.patch.object(table.client, "_roll_back", side_effect=failure),
+        pytest.raises(embank.UpdatesLost),
+    ):
+        embank.torch.resume(folder / "save", {"model": model}, tables="roll back", trains=[table.name])
+
+
+def test_so_are_those_of_a_job_that_is_closed_for_the_roll_back(client, tmp_path):
+    on_ranks(2, partial(lose_updates_in_the_jobs_close, tmp_path), client.table("ads", 2), tmp_path)
 
 
 @pytest.mark.parametrize("rival_finishes", [True, False])

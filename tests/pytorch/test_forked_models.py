@@ -24,6 +24,7 @@ from embank.torch.saves import _warm_start
 from harness import run_embank
 from harness.faulty_s3 import FaultyS3
 from harness.teams import OPERATOR, Shared, replace_file
+from known_issues import expect, known_issue
 
 
 class Model(nn.Module):
@@ -448,3 +449,36 @@ def test_a_save_that_names_no_namespace_is_the_roots(client, tmp_path, prod):
         with pytest.raises(embank.Conflict, match="of the namespace '/'"):
             embank.torch.save(tmp_path, state)
     assert [embank.torch.save(tmp_path, {"model": prod[0]})] == embank.saves(tmp_path)
+
+
+@known_issue("A fork that may only read can fail to start beside a source that saves often")
+def test_a_fork_that_may_only_read_starts_though_each_save_goes_amid_its_copy(monkeypatch):
+    """Only a mark in the source's folder keeps a save from being pruned, and each try copies all anew."""
+
+    def save():
+        """Of a new table, so that it needs no file of the save before."""
+        model = converted(production, nn.Sequential(nn.Embedding(1, 4)), if_exists="replace")
+        embank.torch.save(url, {"model": model})
+
+    def answer(method, key, query, body):
+        if method == "PUT" and "/restoring-" in key:
+            return 403, b"<Error><Code>AccessDenied</Code></Error>", {}
+        if method == "GET" and key.endswith(".rows") and saving.acquire(blocking=False):
+            save()
+            saving.release()
+
+    url, saving = "s3://models/prod", threading.Lock()
+    monkeypatch.setattr(_warm_start, "_MOST_SAVES_TRIED", 2)
+    with FaultyS3() as store:
+        for name, value in store.env.items():
+            monkeypatch.setenv(name, value)
+        with embank.local(shards=1) as production, embank.local(shards=1) as lab:
+            fork = converted(lab, nn.Sequential(nn.Embedding(1, 4)))
+            save()
+            store.answer, failure = answer, None
+            try:
+                embank.torch.warm_start(url, fork)
+            except (embank.FileMissing, embank.CheckpointNotFound) as error:
+                failure = error
+        store.shutdown()
+    expect(failure is None, failure)

@@ -129,3 +129,39 @@ def test_pytorchs_clipping_is_refused_even_on_one_rank(tmp_path):
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_clipping_reaches_dense_weights_that_are_gathered(tmp_path, ranks):
     assert outcomes(tmp_path, clip_while_gathered, ranks=ranks) == ["same"]
+
+
+class TableLast(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first, self.table = nn.Linear(3, 4), nn.Embedding(len(IDS), 4)
+
+    def forward(self, ids):
+        return (self.first(torch.ones(3)) * self.table(ids)).sum(1)
+
+
+def scale_a_model_whose_table_comes_last(table, rank):
+    def losses(client, holds_table=True):
+        torch.manual_seed(0)
+        model = TableLast()
+        if client:
+            embank.torch.convert(model, client, optimizer=embank.Sgd(0.05), prefix=f"{holds_table}.")
+        fully_shard(model, mesh=init_device_mesh("cpu", (2,)))
+        weights = model.parameters() if holds_table else embank.torch.dense_parameters(model)
+        optimizer, scaler = torch.optim.SGD(weights, 0.05), torch.amp.GradScaler("cpu")
+        optimizer = embank.torch.Optimizer(model, dense=optimizer) if client else optimizer
+        for step in range(5):
+            optimizer.zero_grad()
+            loss = (model(IDS[rank:]) - 1).square().mean()
+            scaler.scale(loss * (torch.inf if (step, rank) == (2, 1) else 1)).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            yield loss.item()
+        dist.barrier()
+
+    for holds_table in True, False:
+        torch.testing.assert_close([*losses(table.client, holds_table)], [*losses(None)], rtol=1e-3, atol=0)
+
+
+def test_a_scaler_works_wherever_the_table_is_among_the_parameters(client, tmp_path):
+    on_ranks(2, scale_a_model_whose_table_comes_last, client.table("unused", 1), tmp_path)

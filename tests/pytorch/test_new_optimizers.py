@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from copy import deepcopy
 from functools import partial
 from threading import Event
@@ -14,6 +15,7 @@ from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, se
 
 import embank
 from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, resume, revert, save
+from known_issues import expect, known_issue
 
 IDS = torch.arange(8)
 
@@ -596,3 +598,29 @@ def test_a_drained_state_dict_does_not_fit_what_another_worker_has_trained_since
         with pytest.raises(RowsMismatch):
             train(models[0], optimizer, steps=1)
         list(pool.map(lambda it: it[0].table.job.close(), models))
+
+
+@known_issue("Dropping a table's entry from a dense optimizer's state leaves the rows' state")
+def test_dropping_a_tables_entry_from_the_state_resets_the_rows_state_or_raises(client):
+    """Nothing watches that dictionary, and the step notices only if all of it has been emptied."""
+
+    def train(client):
+        torch.manual_seed(0)
+        model = torch.nn.Sequential(torch.nn.Embedding(4, 2, sparse=True), torch.nn.Linear(2, 1))
+        if client:
+            embank.torch.convert(model, client, optimizer=embank.Adam(0.1))
+            optimizer = embank.torch.Optimizer(
+                model, dense=(dense := torch.optim.Adam(model.parameters(), 0.0))
+            )
+        else:
+            optimizer = dense = torch.optim.SparseAdam([model[0].weight], 0.1)
+        for slope in 1, 1, -1:
+            if slope < 0:
+                del dense.state[model[0].weight]
+            model.zero_grad()
+            (slope * model(torch.arange(4))).sum().backward()
+            optimizer.step()
+        return model[0].weight.detach().clone()
+
+    with suppress(embank.torch.RowsMismatch, embank.torch.WeightError):
+        expect(torch.allclose(train(client), train(None), atol=1e-4), "the rows kept their momentum")

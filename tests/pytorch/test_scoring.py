@@ -13,6 +13,7 @@ from tritonclient.grpc import InferenceServerClient
 
 import embank
 from embank.torch import RowsMismatch, ServedTable, WeightError, convert, export, load_version, publish
+from embank.torch.scoring import _sources
 from harness import run_embank, wait_until
 
 
@@ -290,6 +291,23 @@ def test_lookups_whose_ids_are_among_the_inputs_share_a_round_trip(client, tmp_p
             caller.reset_mock()
             torch.testing.assert_close(scorer(ids := torch.randint(3, 99, (samples, 6))), model(ids))
             assert caller.infer.call_count == round_trips
+
+
+def test_a_scorer_asks_for_no_larger_answer_than_a_reader_gives(client, tmp_path, monkeypatch):
+    def new():
+        return nn.Sequential(nn.Embedding(99, 8), nn.Linear(8, 20), nn.Linear(20, 10))
+
+    def infer(*args, **options):
+        answer = real.infer(*args, **options)
+        assert sum(map(len, answer.get_response().raw_output_contents)) <= 1000
+        return answer
+
+    monkeypatch.setattr(_sources, "MOST_BYTES", 1000, raising=False)
+    publish(tmp_path / "served", model := convert(new(), client).eval(), dtype="f32")
+    with Serving(tmp_path, tmp_path / "served") as reader:
+        real = InferenceServerClient(reader.address)
+        load_version(Mock(wraps=real, infer=infer), scorer := new())
+        torch.testing.assert_close(scorer(torch.arange(99)), model(torch.arange(99)))
 
 
 def test_a_version_of_another_model_is_passed_over(add_version, tmp_path):

@@ -442,3 +442,12 @@ def load_a_table_without_gradients(table, _rank):
 
 def test_rows_load_amid_undrained_steps_into_a_table_that_has_had_no_gradient(client, tmp_path):
     assert on_ranks(2, load_a_table_without_gradients, client.table("ads", 1), tmp_path) == [[[1]] * 4] * 2
+
+
+def test_an_error_does_not_describe_the_wanted_rows_and_the_found_ones_alike(client, monkeypatch):
+    monkeypatch.setattr("embank.torch.tensors._moments.has_undrained_steps", lambda _: True)
+    state = through_a_file((model := make(client, small_table_bytes=0)).state_dict())
+    with pytest.raises(
+        RowsMismatch, match=r"rows that lack steps.*has rows that cannot be shown to be those"
+    ):
+        model.load_state_dict(state)

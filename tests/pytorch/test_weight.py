@@ -273,7 +273,7 @@ def test_the_norm_of_a_table_that_two_modules_have_opened_raises(make_table):
     both = nn.ModuleList([embank.torch.Embedding(table), embank.torch.Embedding(table)])
     _optimizer = Optimizer(both)
     (both[0](IDS) * both[1](IDS)).sum().backward()
-    with pytest.raises(embank.Error, match=r"other modules.*embank\.torch\.clip_grad_norm_"):
+    with pytest.raises(embank.Error, match=r"other modules.*embank\.torch\.clip_grad_norm_.*weight_decay"):
         nn.utils.clip_grad_norm_(both.parameters(), 0.01)
 
 

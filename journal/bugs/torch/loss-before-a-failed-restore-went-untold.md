@@ -8,6 +8,6 @@
 
 **Fix.** It is kept, and raised from the restore's own error if there is one.
 
-**Cost.** None. A job of several ranks still closes for a roll-back without counting its losses.
+**Cost.** None.
 
 **Test.** `tests/pytorch/test_errors_before_a_restore.py`, and `test_a_pass_that_was_skipped_before_a_restore_that_fails_is_reported` in `tests/pytorch/with_torchrec/test_nothing_in_silence.py`.

@@ -88,7 +88,10 @@ SCALER_SCALE = Patch("torch.amp:GradScaler", "scale", in_subclasses=True)
 
 SCALER_UNSCALE = Patch("torch.amp:GradScaler", "unscale_", in_subclasses=True)
 SCALER_STEP = Patch("torch.amp:GradScaler", "step", in_subclasses=True)
-"""A replica that torchft heals needs the others' scale before it unscales, which both of these do."""
+"""A replica that torchft heals needs the others' scale before it unscales, which both of these do.
+
+Under FSDP2 they must also meet a table's gradient before the sharded ones.
+"""
 
 OPTIMIZER_LOAD = Patch("torch.optim:Optimizer", "load_state_dict")
 """In saves of formats 4 and 5, a collection had fewer parameters."""

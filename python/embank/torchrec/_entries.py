@@ -104,9 +104,9 @@ class Entries:
             if not (is_at(table, saved, now) or record.has_resumed(saved) or record.is_spared):
                 raise RowsMismatch(
                     f"the state dict that was loaded belongs with {describe(saved)} in the table "
-                    f"{table.name!r}, which has {describe(now)}. Call rows.save(folder) beside each save, "
-                    "and rows.restore(folder) beside each load. To go on with the rows as they are, load "
-                    "inside `with embank.torch.accept_current_rows():`."
+                    f"{table.name!r}, which has {describe(now, saved)}. Call rows.save(folder) beside "
+                    "each save, and rows.restore(folder) beside each load. To go on with the rows as they "
+                    "are, load inside `with embank.torch.accept_current_rows():`."
                 )
         self.awaited.clear()
 

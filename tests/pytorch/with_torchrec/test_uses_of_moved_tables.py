@@ -13,7 +13,7 @@ from torch import nn
 from torch.distributed.optim import _apply_optimizer_in_backward
 from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.planner import EmbeddingShardingPlanner, ParameterConstraints, Topology
-from uses import assert_same_or_refused, loaders
+from uses import assert_same_or_refused, by_programs, loaders
 
 import embank
 from embank.torch import RowsMismatch
@@ -134,3 +134,26 @@ def test_each_change_of_a_converted_collection_is_applied_or_refused(
         own = None if "large" in changes and name == "load_version" else refusal
         with ExitStack() as stack:
             assert_same_or_refused(partial(load, stack), (IDS,), expected, refusal=own)
+
+
+class Jagged(nn.Module):
+    def __init__(self, names):
+        super().__init__()
+        self.bags = torchrec.EmbeddingBagCollection([torchrec.EmbeddingBagConfig(50, 4, it) for it in names])
+
+    def forward(self, features):
+        return self.bags(features).values()
+
+
+def test_an_export_takes_torchrecs_features_with_any_lengths(client, tmp_path):
+    def features(*lengths):
+        return torchrec.KeyedJaggedTensor(
+            ["a", "b"], torch.arange(sum(lengths)), lengths=torch.tensor(lengths)
+        )
+
+    embank.torch.publish(tmp_path, model := embank.torch.convert(Jagged("ab"), client).eval(), dtype="f32")
+    embank.torch.load_version(tmp_path, scorer := Jagged("ba"))
+    (example := features(1, 3, 2, 2)).sync()
+    score = by_programs(scorer, (example,), tmp_path)
+    for lengths in (1, 3, 2, 2), (3, 3, 0, 2), (0, 0, 0, 4, 1, 7):
+        torch.testing.assert_close(score(features(*lengths)), model(features(*lengths)))

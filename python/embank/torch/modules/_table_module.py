@@ -19,7 +19,14 @@ from embank.torch._errors import LEAVE_IT_OUT, WeightError, is_accepting
 from embank.torch._tracing import is_in_backward, may_be_traced, refuse_export
 from embank.torch.modules._calls import WATCHERS, Calls, announce, new_calls
 from embank.torch.modules._paddings import Padding, paddings_by_table
-from embank.torch.ranks._fsdp import Unit, UnitFinder, is_fsdp_in_use, keep_from_fsdp, refuse_replicated
+from embank.torch.ranks._fsdp import (
+    Unit,
+    UnitFinder,
+    is_fsdp_in_use,
+    keep_from_fsdp,
+    refuse_replicated,
+    show_scalers_the_tables_first,
+)
 from embank.torch.state import _rules  # noqa: F401 (`_rules` only installs itself)
 from embank.torch.state._loading import load_module
 from embank.torch.state._state_dict import entry_for
@@ -149,6 +156,7 @@ class TableModule(BankModule):
 
     def _follow_fsdp(self) -> Unit | None:
         """Does what FSDP2 would have done to the weights, had it not left them out."""
+        show_scalers_the_tables_first()
         if unit := self._fsdp.find(self):
             if not self._banks[0].is_under_fsdp and self._device.type == "cpu" != unit.device.type:
                 self.to(unit.device)

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Collection
+from functools import cache
+from types import SimpleNamespace
 from typing import Any
 from weakref import ref
 
@@ -112,6 +114,28 @@ def divisor_of(units: Collection[Unit], default: float) -> float:
             "all, or give the modules of each factor an embank.torch.Optimizer of their own."
         )
     return factors.pop() if factors else default
+
+
+@cache
+def show_scalers_the_tables_first() -> None:
+    """A scaler's one call for all gradients goes to the class of the first, and DTensor refuses ours."""
+
+    def with_tables_first(method: Any, scaler: Any, /, *args: Any, **options: Any) -> Any:
+        def unscale(optimizer: Any, *rest: Any, **more: Any) -> Any:
+            weights = (it for group in optimizer.param_groups for it in group["params"])
+            groups = [{"params": sorted(weights, key=lambda it: not hasattr(it, "source"))}]
+            return type(scaler)._unscale_grads_(scaler, SimpleNamespace(param_groups=groups), *rest, **more)
+
+        if "_unscale_grads_" in vars(scaler):  # `step` calls `unscale_`.
+            return method(scaler, *args, **options)
+        scaler._unscale_grads_ = unscale
+        try:
+            return method(scaler, *args, **options)
+        finally:
+            del scaler._unscale_grads_
+
+    _patches.SCALER_UNSCALE.add(with_tables_first)
+    _patches.SCALER_STEP.add(with_tables_first)
 
 
 def _note_divide_factor(setter: Any, module: Any, factor: float) -> None:

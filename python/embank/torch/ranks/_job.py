@@ -260,7 +260,7 @@ def end_jobs_of_other_models(tables: Sequence[Table], ranks: Ranks) -> None:
     Their handles would otherwise stay in such a job, and in the history from before the restore.
     """
     jobs = _jobs_of_optimizers(tables)
-    end_jobs(jobs, ranks, drain=False, may_lose=True)
+    end_jobs(jobs, ranks, drain=False, losses=[])
     suspend(jobs)
 
 
@@ -331,8 +331,11 @@ def flush_before_read(tables: Sequence[Table]) -> None:
         alone[0].client.flush(alone)
 
 
-def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool = False) -> int:
-    """Closes jobs once every rank is done with them, and returns the step that they had reached."""
+def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, losses: list[Exception] | None = None) -> int:
+    """Closes jobs once every rank is done with them, and returns the step that they had reached.
+
+    Given a list of ``losses``, it adds any loss of updates to that, and does not raise it.
+    """
 
     def drain_all() -> None:
         for job in jobs if drain else ():
@@ -345,9 +348,10 @@ def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool =
                 job.close()
             except embank.HistoryChanged:  # Its tables go on raising that until they are reopened.
                 pass
-            except embank.UpdatesLost:
-                if not may_lose:
+            except embank.UpdatesLost as lost:
+                if losses is None:
                     raise
+                losses.append(lost)
 
     ranks.on_all(drain_all, is_long=True)
     reached = max(ranks.gather(max((job.next_step for job in jobs), default=0)))

@@ -100,15 +100,16 @@ class SnapshotPoint:
 
 
 @contextmanager
-def between_jobs(banks: Sequence[Bank], *, rolls_back: bool = False) -> Iterator[None]:
+def between_jobs(banks: Sequence[Bank], *, losses: list[Exception] | None = None) -> Iterator[None]:
     """Ends the banks' jobs for the length of a block. Every rank must do this.
 
-    The next jobs begin at the banks' ``first_step``, which the block may set.
+    The next jobs begin at the banks' ``first_step``, which the block may set. A roll-back gives a list for
+    the jobs' ``losses``, and they are then not drained.
     """
     everyone = dict.fromkeys(it.membership for it in banks)
     members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]
     running = [it for it in members if not it.job.closed]
-    reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in running]
+    reached = [end_jobs([it.job], it.ranks, drain=losses is None, losses=losses) for it in running]
     suspend([it.job for it in running])
     step = max([it.first_step for it in banks] + reached)
     for bank in banks:

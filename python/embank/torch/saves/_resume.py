@@ -474,8 +474,8 @@ class _Resuming:
         if not fits and self._trains is None:
             raise RowsMismatch(
                 f"the save belongs with {describe(saved)} in the table {table.name!r}, which has "
-                f"{describe(now)}. That is on another cluster than the save's, and so is not rolled back. "
-                f"Bring its rows back first. To take them as they are, {_ACCEPT}"
+                f"{describe(now, saved)}. That is on another cluster than the save's, and so is not rolled "
+                f"back. Bring its rows back first. To take them as they are, {_ACCEPT}"
             )
 
     def _counts_ahead(self, banks: Sequence[Bank]) -> dict[str, int]:

@@ -256,10 +256,10 @@ class RollBack:
             for table in self._tables:
                 table._lr = table.optimizer.lr if "optimizer" in table._named else None
 
-        with between_jobs(self._banks, rolls_back=True):
-            with discarding_updates() as losses:
-                ranks.on_all(flush, is_long=True)
-                ranks.on_first(restore)
+        with discarding_updates() as losses, between_jobs(self._banks, losses=losses):
+            ranks.on_all(flush, is_long=True)
+            ranks.on_first(restore)
+            losses.clear()
             end_jobs_of_other_models(self._tables, ranks)
             ranks.on_all(keep_named_rates)
             go_on_from(self._banks, self._saved, url, self._notes, self._ownership, ranks)

@@ -10,8 +10,8 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.export import Dim, ExportedProgram
-from torch.utils._pytree import tree_map, tree_map_only
+from torch.export import Dim, ExportedProgram, ShapesCollection
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from embank.torch.scoring._loading import LoadedVersion
 from embank.torch.scoring._modules import RowsOf, Served
@@ -100,7 +100,9 @@ def _noise(scale: float, _table: str, dim: int, ids: Tensor) -> Tensor:
 
 
 def _export(module: nn.Module, *arguments: Any) -> ExportedProgram:
-    sizes = tree_map(lambda it: [Dim.AUTO] * it.dim() if isinstance(it, Tensor) else None, arguments)
+    sizes: Any = ShapesCollection()  # type: ignore[no-untyped-call]
+    for tensor in (it for it in tree_leaves(arguments) if isinstance(it, Tensor)):
+        sizes[tensor] = [Dim.AUTO] * tensor.dim()
     program = torch.export.export(module.eval(), arguments, dynamic_shapes=sizes, strict=False)
     for tensors in program.state_dict, program.constants:  # The model's own will take its next version.
         for name, it in tensors.items():

@@ -35,7 +35,7 @@ from embank.torch.scoring._modules import (
     pool_as_trained,
     serve_in_place,
 )
-from embank.torch.scoring._sources import MOST_IDS, Files, Service, Version, VersionGone, open_source
+from embank.torch.scoring._sources import Files, Service, Version, VersionGone, open_source
 from embank.torch.tensors._lookup import host_ids
 
 _SMALL_TABLE_BYTES = 256 << 20
@@ -255,7 +255,7 @@ class LoadedVersion:
             return
         guessed: list[Any] = self._guesser.guess(inputs)
         lookups = [(table.name, asked[0][0]) for table, asked, _ in guessed]
-        if lookups and sum(len(ids) for _, ids in lookups) <= MOST_IDS:
+        if lookups and self._source.calls_for(lookups) == 1:
             keys = ((table, ids.tobytes()) for table, ids in lookups)
             self._thread.fetched = dict(
                 zip(keys, self._source.rows_at_once(self.number, lookups), strict=True)

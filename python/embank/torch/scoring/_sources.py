@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -19,6 +20,8 @@ from embank.torch.modules._uses import Use
 
 MOST_IDS = 1 << 18
 """In one call of ``embank serve``."""
+MOST_BYTES = 1 << 30
+"""In one of its answers."""
 
 
 class VersionGone(Unavailable):
@@ -74,6 +77,14 @@ class Service:
         self._client = triton.InferenceServerClient(client) if isinstance(client, str) else client
         headers = {"authorization": f"Bearer {token}"} if token else None
         self._options = {"headers": headers, "client_timeout": timeout}
+        self._dims: dict[str, int] = {}
+        """Each table's greatest width in any version so far."""
+
+    def calls_for(self, lookups: list[tuple[str, NDArray[np.int64]]]) -> int:
+        """So many keep within the limits, if each has an equal share of the ids."""
+        ids = sum(len(it) for _, it in lookups)
+        size = sum(4 * len(it) * self._dims.get(table, 0) for table, it in lookups)
+        return max(ids // MOST_IDS, 2 * size // MOST_BYTES) + 1
 
     def other_than(self, in_use: int | None) -> Version | None:
         describe = partial(self._call, self._client.get_model_metadata)
@@ -81,14 +92,22 @@ class Service:
         if number == in_use:
             return None
         dims = {it.name: it.shape[-1] for it in describe("rows", str(number)).outputs}
-        found = (answer := self._infer("dense", [], number)).get_response()
+        self._dims.update((name, max(dim, self._dims.get(name, 0))) for name, dim in dims.items())
+        groups, size, dense = [list[Any]()], 0, dict[str, NDArray[Any]]()
+        for it in describe("dense", str(number)).outputs:
+            own = math.prod(it.shape) * np.dtype(self._triton.triton_to_np_dtype(it.datatype)).itemsize
+            if (size := size + own) > MOST_BYTES and groups[-1]:
+                groups, size = [*groups, []], own
+            groups[-1].append(self._triton.InferRequestedOutput(it.name))
+        for group in groups:
+            found = (answer := self._infer("dense", [], number, group)).get_response()
+            dense |= {it.name: answer.as_numpy(it.name).copy() for it in found.outputs}
         step = found.parameters["step"].int64_param if "step" in found.parameters else None
         uses = found.parameters["uses"].string_param if "uses" in found.parameters else None
-        dense = {it.name: answer.as_numpy(it.name).copy() for it in found.outputs}
         return Version(number, step, dims, dense, uses)
 
     def rows(self, version: int, table: str, ids: NDArray[np.int64]) -> Values:
-        parts = np.array_split(ids, len(ids) // MOST_IDS + 1)
+        parts = np.array_split(ids, self.calls_for([(table, ids)]))
         found = [self.rows_at_once(version, [(table, it)])[0] for it in parts]
         return found[0] if len(found) == 1 else np.concatenate(found)
 
@@ -107,8 +126,8 @@ class Service:
             found[table] = iter(np.split(rows, np.cumsum([len(it) for it in its[:-1]], dtype=int)))
         return [next(found[table]) for table, _ in lookups]
 
-    def _infer(self, model: str, inputs: list[Any], version: int) -> Any:
-        answer = self._call(self._client.infer, model, inputs, str(version))
+    def _infer(self, model: str, inputs: list[Any], version: int, outputs: list[Any] | None = None) -> Any:
+        answer = self._call(self._client.infer, model, inputs, str(version), outputs)
         self.is_stale = bool(answer.get_response().parameters["is_stale"].int64_param)
         return answer
 

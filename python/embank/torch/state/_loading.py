@@ -242,8 +242,9 @@ def _check(values: Loads) -> None:
         if not (is_at(table, saved, now) or record_of(table).is_spared):
             raise RowsMismatch(
                 f"this state dict does not hold the rows of the table {table.name!r}. It belongs with "
-                f"{describe(saved)}, but the table has {describe(now)}. To keep dense weights and rows "
-                f"together, use embank.torch.save and resume, or call restore_tables first. {_DENSE_ALONE}"
+                f"{describe(saved)}, but the table has {describe(now, saved)}. To keep dense weights and "
+                f"rows together, use embank.torch.save and resume, or call restore_tables first. "
+                f"{_DENSE_ALONE}"
             )
 
 

@@ -186,7 +186,8 @@ class Sparse:
             raise WeightError(
                 f"`{what}` needs the whole gradient of the rows of {self.names}, but {others} have parts of "
                 "it. It can be scaled, added and zeroed. Clip with embank.torch.clip_grad_norm_, which also "
-                f"returns the norm. {LEAVE_IT_OUT}"
+                "returns the norm. For a penalty on the table, give its optimizer a weight_decay of twice "
+                f"the penalty's factor. {LEAVE_IT_OUT}"
             )
 
     def before_write(self) -> None:

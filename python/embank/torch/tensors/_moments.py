@@ -139,7 +139,9 @@ def is_untrained(client: Client, name: str, now: str) -> bool:
     return not (moment.updates and client._connect().is_trained(name))
 
 
-def describe(moment: str) -> str:
+def describe(moment: str, unlike: str | None = None) -> str:
+    if unlike is not None and describe(moment) == describe(unlike):
+        return "rows that cannot be shown to be those"
     if moment == UNKNOWN:
         return "rows that could not be read"
     if _fingerprints.is_old(moment):

@@ -266,7 +266,7 @@ class RowsState:
             raise RowsMismatch(
                 f"the optimizer's state dict does not hold the {_rule(table)} state of the table "
                 f"{table.name!r}, which is on the cluster. It belongs with "
-                f"{describe(saved)}, but the table has {describe(now)}, so training would "
+                f"{describe(saved)}, but the table has {describe(now, saved)}, so training would "
                 "not go on from where it was saved. Resume with embank.torch.save and resume, with this "
                 "table's model in `state`, or with save_tables and restore_tables, which Lightning takes in "
                 "on_save_checkpoint and on_load_checkpoint. To go on with the state that the rows have now, "
