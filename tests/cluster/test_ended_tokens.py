@@ -51,15 +51,19 @@ def test_an_unusable_file_holds_up_no_other(tmp_path: Path, file: str, text: str
         wait_until(lambda: reads(WORKERS) and reads(OPERATOR), "the others still hold")
 
 
-@pytest.mark.parametrize("readers", [f"{READERS}\n{WORKERS}", WORKERS], ids=["moved", "swapped"])
-def test_a_token_that_goes_to_the_readers_stops_writing(tmp_path: Path, readers: str) -> None:
+@pytest.mark.parametrize(
+    ("workers", "readers"),
+    [(NEW, f"{READERS}\n{WORKERS}"), (READERS, WORKERS), ("", WORKERS)],
+    ids=["moved", "swapped", "the only one"],
+)
+def test_a_token_that_goes_to_the_readers_stops_writing(tmp_path: Path, workers: str, readers: str) -> None:
     def ended() -> bool:
         return all("good for less" in it.log.read_text() for it in shared.servers)
 
     with with_plain_tokens(tmp_path) as shared:
         client = shared.connect(WORKERS, timeout=5)
         (table := client.table("ads", 1)).overwrite(IDS, np.ones((len(IDS), 1), np.float32))
-        replace_file(shared.files["WORKER_TOKEN_FILE"], NEW if READERS in readers else READERS)
+        replace_file(shared.files["WORKER_TOKEN_FILE"], workers)
         replace_file(shared.files["READER_TOKEN_FILE"], readers)
         wait_until(ended, "the servers end its connections")
         with pytest.raises(embank.Error), client:

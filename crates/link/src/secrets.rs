@@ -185,14 +185,21 @@ impl Source {
         };
         let read_each = |check_tokens: fn(&Secrets) -> Result<(), Error>| {
             let (mut secrets, mut troubles) = (Secrets::clone(&self.secrets()), Vec::new());
+            let mut has_old_workers = false;
             for part in PARTS {
                 // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
                 let next = secrets.clone().with_part(part, &self.args, Path::is_file);
                 match next.and_then(|it| check_name(&it).and(check_tokens(&it)).map(|()| it)) {
                     Ok(next) => secrets = next,
-                    Err(why) => troubles.push(why.to_string()),
+                    Err(why) => {
+                        has_old_workers |= matches!(part, Part::WorkersTokens);
+                        troubles.push(why.to_string());
+                    }
                 }
             }
+            // What a sound file says of a token outranks what an emptied one used to say.
+            let Secrets { workers, readers, .. } = &mut secrets;
+            workers.retain(|it| !(has_old_workers && readers.iter().any(|reader| reader.0 == it.0)));
             (secrets, troubles)
         };
         // Tokens that have changed places clash until both files are read.

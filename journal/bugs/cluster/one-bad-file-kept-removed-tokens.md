@@ -9,3 +9,5 @@
 **Fix.** Each token file, the certificate with its key, and the authority are read by themselves. If the tokens clash after that, they are read again with the check after each file, so only the file that brings the clash keeps its earlier contents. Checking after each file from the start would refuse two tokens that change places.
 
 **Test.** `test_an_unusable_file_holds_up_no_other` in `tests/cluster/test_ended_tokens.py`.
+
+**What its tester found.** When the only workers' token was moved to the readers' file, the emptied file kept it, and the clash held up the readers' file too. A token that an unusable workers' file only used to have now yields to the readers' file. The case `the only one` of `test_a_token_that_goes_to_the_readers_stops_writing` shows it.
