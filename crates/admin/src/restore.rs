@@ -443,6 +443,11 @@ impl Restore<'_> {
                 moment: then.moment.share(shard, self.transfers.shards),
                 steps: then.steps,
                 runs: saved.runs.clone(),
+                past: saved
+                    .past
+                    .iter()
+                    .map(|&(ms, rows)| (ms, rows / u64::from(self.transfers.shards)))
+                    .collect(),
                 origin: Origin {
                     checkpoint: identity,
                     branch: then.branch,

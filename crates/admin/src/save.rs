@@ -500,8 +500,10 @@ impl Save<'_> {
             let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
             let mut runs = embank_wire::TrainingRuns::default();
             snapshots.iter().filter_map(|it| it.runs.get(i)).for_each(|it| runs.merge(it));
+            let past = snapshots[0].pasts.get(i).into_iter().flatten();
             SavedTable {
                 runs,
+                past: past.map(|&(ms, rows)| (ms, rows.saturating_mul(snapshots.len() as u64))).collect(),
                 id,
                 name,
                 spec,

@@ -48,7 +48,7 @@ impl WarmStart {
                 saved.versions = saved.rows;
             }
             // The table's own `ttl` must not go by how long the other model was trained.
-            saved.time_ms = 0;
+            (saved.time_ms, saved.past) = Default::default();
             // An id that has no row must give what it gave the other model.
             saved.spec = TableSpec { init: saved.spec.init, ..own.spec };
             (saved.staleness, saved.retention, saved.moment) = (own.staleness, own.retention, Some(moment));

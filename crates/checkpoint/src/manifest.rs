@@ -121,6 +121,9 @@ pub struct SavedTable {
     /// The runs that had last trained it, and how far each had come.
     #[serde(default, skip_serializing_if = "embank_wire::TrainingRuns::is_empty")]
     pub runs: embank_wire::TrainingRuns,
+    /// What its rows' ages mean for eviction, over all shards.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub past: embank_wire::transfer::PastTraining,
 }
 
 impl SavedTable {
@@ -595,6 +598,7 @@ mod tests {
             retention: Retention::default(),
             retention_counts: RetentionCounts::default(),
             time_ms: 0,
+            past: Vec::new(),
             moment: None,
         };
         Checkpoint {

@@ -200,6 +200,7 @@ impl Shard {
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
         match table.has_odometer() {
             true => table.push_stats.odometer.count(self.applied, 0),
+            false if listed.loading => {}
             false => table.push_stats.odometer = Default::default(),
         }
     }

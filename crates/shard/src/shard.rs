@@ -412,7 +412,7 @@ impl Shard {
     }
 
     fn resume(&mut self, resumed: &ResumedTable) {
-        let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin, runs } =
+        let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin, runs, past } =
             resumed;
         if let Ok(listed) = self.listed(*table, true) {
             // Only a restore sends one before the rows, which has no origin. A copy of that may come at any time.
@@ -429,6 +429,7 @@ impl Shard {
             stats.plain_steps = steps.saturating_sub(history.rounds);
             stats.restore_moment(*moment);
             stats.origin = *origin;
+            stats.odometer.resume(past, *time_ms);
             if runs.is_bounded() {
                 stats.runs.clone_from(runs);
             }

@@ -133,7 +133,13 @@ pub struct SnapshotInfo {
     pub loaded_at: LogIndex,
     /// The runs that had last trained each table there.
     pub runs: Vec<TrainingRuns>,
+    /// How each table had been trained on this shard. Only the first shard says, and stands for all.
+    pub pasts: Vec<PastTraining>,
 }
+
+/// Some ages of a bounded table's rows, in milliseconds and rising, each with how many rows the table has been sent since
+/// a row of that age last changed. Eviction goes by those counts, and a checkpoint's rows have only ages.
+pub type PastTraining = Vec<(u64, u64)>;
 
 /// Some of a snapshot's rows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -376,4 +382,6 @@ pub struct ResumedTable {
     pub origin: Origin,
     /// As they were saved.
     pub runs: TrainingRuns,
+    /// This shard's part of the saved counts.
+    pub past: PastTraining,
 }

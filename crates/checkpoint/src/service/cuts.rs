@@ -88,6 +88,7 @@ impl Held {
             is_whole: snapshot.is_whole(),
             histories: places.iter().map(|&place| info.histories[place].clone()).collect(),
             runs: places.iter().map(|&place| info.runs[place].clone()).collect(),
+            pasts: places.iter().map(|&place| info.pasts[place].clone()).collect(),
             times_ms: places.iter().map(|&place| info.times_ms[place]).collect(),
             lineage: shard.lineage().since(earliest.map_or(info.position, |it| it.min(info.position))),
             dropped: info.dropped,

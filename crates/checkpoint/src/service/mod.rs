@@ -326,6 +326,7 @@ fn begin(
             most_bytes: snapshot.most_bytes_left(),
             histories: ids().map(|id| shard.round_history(id).cloned().unwrap_or_default()).collect(),
             runs: ids().map(|id| shard.runs(id).cloned().unwrap_or_default()).collect(),
+            pasts: ids().map(|id| shard.past_training(id)).collect(),
             times_ms: ids().zip(&undelivered).map(time_ms).collect(),
             lineage: shard.lineage().since(positions().min().unwrap_or(shard.applied())),
             dropped: dropped.into_iter().map(|(id, _)| id).collect(),

@@ -102,8 +102,13 @@ impl Logged {
             catalog.tables = self.shard.catalog().tables.clone();
             catalog.tables[0].loading = true;
         });
-        let time_ms = self.shard.time_ms(TABLE);
-        restored.apply(LogEntry::Resume(vec![ResumedTable { table: TABLE, time_ms, ..Default::default() }]));
+        let (time_ms, past) = (self.shard.time_ms(TABLE), self.shard.past_training(TABLE));
+        restored.apply(LogEntry::Resume(vec![ResumedTable {
+            table: TABLE,
+            time_ms,
+            past,
+            ..Default::default()
+        }]));
         let tables =
             [TABLE, TABLE.candidates()].into_iter().filter(|&it| self.shard.table_stats(it).is_some());
         let tables = Vec::from_iter(tables.map(|table: TableId| (table, LogIndex(0))));
@@ -460,6 +465,27 @@ fn no_pause_before_a_restore_or_a_first_limit_changes_which_rows_are_evicted() {
         assert_eq!(left[..100], Vec::from_iter(0..100), "the recurring rows stay");
         assert_eq!(left, rows_left(0, is_restored));
     }
+}
+
+#[test]
+fn rows_that_were_popular_long_ago_go_before_new_ones_after_any_number_of_restores() {
+    let (mut logged, mut writer) =
+        Logged::with_retention(Retention { max_rows: Some(1000), ..Retention::default() });
+    logged.touch(writer, 100, 0..400);
+    for restores in 0..3 {
+        for _ in 0..if restores == 0 { 300 } else { 5 } {
+            logged.sweep_after(1);
+            logged.touch(writer, 1, 1000..1100);
+        }
+        logged.sweep_after(1);
+        logged = logged.restored();
+        writer = logged.open();
+    }
+    // The dead rows' idleness is 31,000 divided by 64.
+    logged.touch(writer, 4, 2000..2400);
+    logged.touch(writer, 1, 3000..3300);
+    logged.sweep_after(0);
+    assert_eq!((logged.stored(1000..4000).len(), logged.stats().rows), (800, 938));
 }
 
 #[test]
