@@ -76,7 +76,7 @@ The price is that a server which has hung once and recovered is found later if i
 **What held.** The primary was killed at five moments of an oversized step: all hosts raised with exact counts, and no row moved. A third copy that had been away took a round of 80 MB in fragments, and then served it after both others were killed.
 Servers of 256 MiB to 1 GiB either applied rounds of 60 to 220 MiB once, or refused them to all hosts as full. They passed their budgets by up to 200 MiB meanwhile, which is within what small servers are allowed.
 
-**What stays.** A drain's other unapplied steps on that shard are given up with an oversized one. They are counted in the error, and the job has lost updates anyway.
+**What stays.** A drain's other unapplied steps on that shard are given up with an oversized one. They are counted in the error, and the job has lost updates anyway. [They are delivered now](../bugs/jobs/oversized-step-took-a-drain-along.md).
 A learner that is silent for 8 s while it applies a large round is still given up, and tried again later. Large rounds were not run with rows on disk.
 
 **The changed tests** are as strict as before, or their subject is gone. Nine of the ten new cases in `test_large_rounds.py` fail on 0.4, and the tenth is an older test of memory.

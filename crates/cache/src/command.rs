@@ -100,6 +100,8 @@ pub(crate) enum Order {
     Leave,
     /// The same without waiting.
     LeaveNow,
+    /// The same for a trainer that is closing and has no more time, except that a round which lacks room gets its verdict.
+    StopWaiting,
     /// Begins a term, after [`Self::LeaveNow`] and a flush. The `tables` are as the host trains them in that.
     Regroup { config: Arc<HostConfig>, tables: Vec<Arc<Table>> },
     /// Gives up on all that is pending, and reports when the writer is closed.

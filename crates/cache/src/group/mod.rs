@@ -226,7 +226,7 @@ impl Group {
     /// What was handed over is still delivered, though not as part of a joint step or a round.
     pub fn leave_now(&mut self, now: Time, rank: Rank) {
         self.end_job(now, format!("trainer {rank} left it without waiting any longer for the others"));
-        self.out.send(Order::LeaveNow);
+        self.out.send(Order::StopWaiting);
     }
 
     /// Takes the cluster's current history, which ends all tables of an older one.

@@ -24,6 +24,7 @@ impl Lane {
         // These must not queue behind a round that may never close.
         match **order {
             Order::Leave => self.for_each_shard(|_, shard| shard.leave_by(now + leave_timeout)),
+            Order::StopWaiting => self.for_each_shard(|_, shard| shard.leave_by(now)),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => {
                 self.for_each_shard(|_, shard| shard.leaves_at = Some(now))
             }
@@ -208,6 +209,7 @@ impl Lane {
             Order::AskWhoIsMissing
             | Order::Judged
             | Order::LeaveNow
+            | Order::StopWaiting
             | Order::Date { .. }
             | Order::Hold { .. }
             | Order::Backdate { .. } => {}

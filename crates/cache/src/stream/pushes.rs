@@ -235,7 +235,7 @@ impl Pushes {
         }
         if is_current {
             self.handle_applied(now, id, applied);
-            let refusal = oversized.map(|oversized| self.note_oversized(oversized));
+            let refusal = oversized.and_then(|oversized| self.note_oversized(oversized));
             // A writer that merely expired loses nothing: its pushes go again under the next.
             if let Some(reason) = self.writer.end().or(refusal) {
                 self.settle(self.queue.pushes.len(), &Fate::Refused(reason));

@@ -1,8 +1,10 @@
 //! What only applies to the pushes that are parts of a round.
 
+use std::collections::BTreeSet;
+
 use embank_wire::{Claim, Error, Forecast, MAX_ROUND_BYTES, OversizedStep, Part, PerTable, Push, Rates};
 
-use super::event::StreamEvent;
+use super::event::{Fate, StreamEvent};
 use super::pushes::Pushes;
 use super::queue::Outgoing;
 
@@ -60,13 +62,28 @@ impl Pushes {
         }
     }
 
-    /// Ends the job, since the shard has refused a step as `oversized`. Returns the error for that step's updates.
-    pub(super) fn note_oversized(&mut self, oversized: OversizedStep) -> Error {
+    /// Ends the job, since the shard has refused a step as `oversized`. Returns the error for all pending pushes, if
+    /// they go with it.
+    pub(super) fn note_oversized(&mut self, oversized: OversizedStep) -> Option<Error> {
         let reason = Error::from(oversized);
         let job = self.pending().find_map(|push| Some(push.tag.as_ref()?.job));
         self.refused_round = job.map(|job| (job, oversized.step, reason.clone()));
         self.events.push_back(StreamEvent::Invalid(reason.to_string()));
-        reason
+        let is_drain =
+            self.pending().next().and_then(|it| it.tag.as_ref()).is_some_and(|it| it.part.is_drain());
+        if !is_drain || oversized.full.is_some() {
+            return Some(reason);
+        }
+        // A drain's other steps are held gradients like any, which a host delivers by itself when its job ends.
+        let is_refused = |push: &Outgoing| push.tag.as_ref().is_some_and(|tag| tag.step == oversized.step);
+        let runs = self.pending().filter(|push| is_refused(push)).flat_map(|push| &push.receipt.runs);
+        for table in BTreeSet::from_iter(runs.map(|run| run.table)) {
+            let fate = |_, push: &Outgoing| is_refused(push).then(|| Fate::Refused(reason.clone()));
+            self.queue.remove_table(table, fate, &mut self.events);
+        }
+        self.events.push_back(StreamEvent::PartLost(reason));
+        self.leave_rounds();
+        None
     }
 
     /// Whether a `push` has more gradients of a step whose round was too large. They must not follow as a step of their own.
@@ -103,9 +120,11 @@ impl Pushes {
         }
     }
 
-    /// Whether the open round has been refused for room, and has yet to be applied or given up.
+    /// Whether this host's rows in the open round have been refused for room, and have yet to be applied or given up.
     pub fn awaits_room(&self) -> bool {
-        self.full_since.is_some() && self.pending().next().is_some_and(Outgoing::is_synchronous)
+        self.full_since.is_some()
+            && !self.has_only_empty_parts()
+            && self.pending().next().is_some_and(Outgoing::is_synchronous)
     }
 
     /// Giving up on those would end a synchronous job, although it has lost nothing.

@@ -114,6 +114,35 @@ fn a_host_that_has_left_its_rounds_does_not_deliver_a_step_that_was_refused_mean
 }
 
 #[test]
+fn a_drain_loses_only_the_step_that_was_too_large() {
+    let (mut rig, ids) = (Rig::in_job(fixed(64, 16)), batch(0..ROWS));
+    for _ in 0..3 {
+        rig.step(0, &ids);
+    }
+    rig.call(0, Call::Control(Control::Settle)).unwrap().unwrap();
+    rig.holds_pushes = true;
+    rig.call(0, Call::Drain).unwrap().unwrap();
+    rig.wait(Duration::from_millis(100));
+    let pushes = [0, 1].map(|shard| pushes_to(&rig, shard)).concat();
+    let steps =
+        Vec::from_iter(pushes.iter().map(|it| (it.tag.as_ref().unwrap().step, it.rows.count() as u64)));
+    let step = steps[1].0;
+    let updates = |push: &&Push| {
+        push.rows.blocks().flat_map(|it| it.iter()).map(|it| u64::from(it.0.updates)).sum::<u64>()
+    };
+    let refused: u64 = pushes.iter().filter(|it| it.tag.as_ref().unwrap().step == step).map(updates).sum();
+    assert!(refused > 0 && refused < pushes.iter().map(updates).sum(), "{steps:?}");
+
+    rig.refuse_rounds(OversizedStep { step, ..OVERSIZED });
+    rig.holds_pushes = false;
+    rig.wait(Duration::from_secs(2));
+    let stats = rig.workers[0].stats();
+    assert_eq!((stats.updates_refused, stats.updates_acknowledged), (refused, 3 * ROWS - refused));
+    let applied = rig.shards.iter().map(|it| it.table_stats(rig.table.id).unwrap().updates);
+    assert_eq!(applied.sum::<u64>(), 3 * ROWS - refused);
+}
+
+#[test]
 fn a_job_whose_rates_alone_would_not_fit_in_a_round_is_refused_before_its_first_step() {
     let mut rig = host_of(5000);
     let refusal = (2..4096).find_map(|id| open(&mut rig, id).err()).expect("all tables were opened");

@@ -121,6 +121,8 @@ fn a_host_neither_gives_up_a_part_that_lacks_room_nor_sends_it_alone_as_it_close
         rig.update(0, &batch(0..50));
         if closes {
             rig.call(0, Call::Control(Control::Leave));
+            rig.wait(Duration::from_millis(900));
+            rig.workers[0].group.leave_now(rig.now, Rank(0));
         }
         rig.wait(Duration::from_secs(3));
         let is_last_try = |request: &RequestBody| match request {

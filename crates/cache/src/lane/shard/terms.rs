@@ -11,9 +11,9 @@ use crate::lane::policy::leased::{self, Calendar};
 use crate::lane::writing;
 
 impl Shard {
-    /// Gives the open round until this `time`, unless the host is leaving already.
+    /// Gives the open round until this `time`, unless the host is to leave sooner, or is waiting for a verdict on room.
     pub fn leave_by(&mut self, time: Time) {
-        if self.leaves_at.is_none() {
+        if self.leaves_at.is_none_or(|at| time < at && Some(at) == self.leaves_at_first) {
             (self.leaves_at, self.leaves_at_first) = (Some(time), Some(time));
         }
     }
