@@ -482,6 +482,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [In a job, lookups with no step between them, as in an evaluation, take twenty times the cache's `bytes`](jobs/lookups-in-a-job-outgrow-the-cache.md)
 - [An idle agent woke five times a second to look at its sign](jobs/idle-agent-woke-for-its-sign.md)
 - [A host that is paused while it redials passes for gone](jobs/host-paused-while-it-redials.md)
+- [A round that was refused for room landed for some hosts](jobs/round-refused-for-room-was-half-applied.md)
+- [Hosts that were closing still split a round that lacked room](jobs/closing-hosts-split-a-round-that-lacked-room.md)
+- [A step that was too large took the rest of its drain along](jobs/oversized-step-took-a-drain-along.md)
+- [A deposed primary called a healthy host gone](jobs/deposed-primary-names-sound-hosts.md)
+- [A save did not warn of a dead host once another had taken its place](jobs/replaced-hosts-loss-was-forgotten.md)
+- [Tighter bounds hid held gradients from a save](jobs/tighter-bounds-hid-held-gradients.md)
+- [A save waited for a host that had flushed its window](jobs/flush-in-windows-went-untold.md)
+- [A host that had left its job was warned of its colleague](jobs/host-that-left-was-warned-of-its-colleague.md)
 - [Large free-running steps timed out](jobs/large-free-running-steps-time-out.md)
 
 ## Retention
@@ -505,6 +513,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A new `ttl` was late on a quiet shard](retention/new-ttl-was-late-on-a-quiet-shard.md)
 - [Updates with no ids expired all rows](retention/empty-updates-age-rows.md)
 - [Backward passes that stepped no row emptied a table](retention/discarded-gradients-age-rows.md)
+- [Steps that one host objected to emptied a table](retention/void-steps-age-rows.md)
+- [Steps whose updates a full server refused aged the rows](retention/refused-steps-age-rows.md)
+- [A pause before a restore or a first limit got recurring rows evicted](retention/pause-before-a-restore-evicts-rows.md)
+- [After a restore, eviction took rows in use before ones that had long been dead](retention/restore-favoured-dead-rows.md)
+- [A fork with a `ttl` lost rows before its first step](retention/fork-inherits-ages.md)
+- [Rows outlived their `ttl` for as long as primaries kept changing](retention/failovers-restart-the-waits-of-expiry.md)
+- [Expiry did not wait for a gradient that was carried past a step](retention/carried-gradient-was-not-waited-for.md)
+- [With only a `min_count`, a synchronous job gave other bits in each run](retention/min-count-made-a-job-unrepeatable.md)
 - [A host that was heard in a lapse of the lease looked silent](retention/host-heard-in-a-lapse-looked-silent.md)
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)
