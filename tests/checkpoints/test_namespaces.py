@@ -6,6 +6,8 @@ back, but the files of the third and the fourth still have all the old ones.
 """
 
 import json
+import os
+import re
 import shutil
 import threading
 from collections.abc import Callable, Iterator
@@ -136,6 +138,8 @@ def test_a_backup_that_the_last_release_spoilt_gives_its_own_rows(
 
 def test_so_it_does_to_a_reader_and_after_a_prune(connect: Connect, shared: Path) -> None:
     assert embank.prune_checkpoints(shared, keep=1) == [1, 2, 3], "the namespace's replaces no whole one"
+    with pytest.raises(ValueError, match="is of exp"):
+        embank.serving.Reader(shared, table="ads")
     (shared / "checkpoint-000005.json").unlink()
     assert embank.serving.Reader(shared, table="ads").lookup(IDS)[:, 0].tolist() == SPOILT_ADS
     (root := connect(None)).restore(shared)
@@ -196,7 +200,7 @@ def test_and_each_namespaces_if_the_last_release_saved_them(connect: Connect, tm
     assert values(first) == [1] * 200
 
 
-def test_but_not_one_that_its_folder_has_replaced(connect: Connect, tmp_path: Path) -> None:
+def test_but_not_one_whose_very_table_has_been_saved_again(connect: Connect, tmp_path: Path) -> None:
     root, url = filled(connect(None), 1), tmp_path / "rows"
     save(root, tmp_path / "saves", tables_url=str(url))
     as_of_last_release(url)
@@ -387,3 +391,84 @@ def test_a_team_that_keeps_rolling_back_fails_no_backup(
     filled(team, 4)
     root.restore(url, overwrite=True)
     assert values(connect(None)) == [3] * 200 and values(connect("exp")) == [2] * 200
+
+
+def test_each_save_that_a_folder_keeps_after_a_roll_back_keeps_its_rows(
+    connect: Connect, tmp_path: Path
+) -> None:
+    root, folder, url = filled(connect(None), 1), tmp_path / "saves", tmp_path / "rows"
+    made = [save(root, folder, tables_url=str(url), keep=4, step=it) for it in range(4)]
+    embank.torch.resume(made[1], {"model": embank.torch.Embedding(root.table("ads"))}, tables="roll back")
+    for step in range(5, 9):
+        save(root, folder, tables_url=str(url), keep=4, step=step)
+        prune_a_day_later(url, keep=4)
+        left = {it.id for it in embank.list_checkpoints(url)}
+        assert left >= {it.checkpoint for it in embank.saves(folder)}
+    assert left == {5, 6, 7, 8}
+
+
+def test_a_save_leaves_the_rows_of_a_copy_of_its_folder_protected(connect: Connect, tmp_path: Path) -> None:
+    root, url = filled(connect(None), 1), tmp_path / "rows"
+    for _ in range(2):
+        save(root, tmp_path / "saves", tables_url=str(url))
+    for _ in range(2):
+        root.checkpoint(url)
+    assert prune_a_day_later(url, keep=2) == []
+
+
+def test_a_dropped_experiments_old_checkpoint_is_not_productions(connect: Connect, tmp_path: Path) -> None:
+    url, root = tmp_path / "own", filled(connect(None), 1)
+    root.checkpoint(url)
+    (team := filled(connect("exp"), 2)).checkpoint(stray := tmp_path / "stray")
+    team.drop_namespace()
+    shutil.copytree(stray / "rows", url / "rows", dirs_exist_ok=True)
+    shutil.copy(stray / "checkpoint-000001.json", url / "checkpoint-000002.json")
+    as_of_last_release(url)
+    with pytest.raises(ValueError, match="--checkpoint 1"):
+        root.restore(url, overwrite=True)
+
+
+@pytest.mark.parametrize("owner", [None, "prod"])
+def test_a_stray_version_of_the_last_release_does_not_win_the_url(
+    connect: Connect, tmp_path: Path, owner: str | None
+) -> None:
+    own, stranger = filled(connect(owner), 1), filled(connect("exp"), 2)
+    for client in own, stranger:
+        number = embank.serving.publish(aside := tmp_path / str(client.namespace), [client.table("ads")])
+        shutil.copytree(aside, url := tmp_path / "served", dirs_exist_ok=True)
+        head, rest = (manifest := url / f"version-{number}.json").read_text().split("\n", 1)
+        rest = re.sub(',"namespace":"[a-z]*"', "", rest)
+        head = re.sub(r'("checksum": ?)\d+', rf"\g<1>{crc32c(rest.encode())}", head)
+        manifest.write_text(f"{head}\n{rest}")
+        assert embank.serving.Reader(url).lookup([7])[0, 0] == values(client)[7]
+    with pytest.raises(embank.Conflict, match="another namespace"):
+        embank.serving.publish(url, [stranger.table("ads")])
+    embank.serving.publish(url, [own.table("ads")])
+    assert embank.serving.Reader(url).lookup([7]).tolist() == [[1, 1]]
+
+
+def test_a_teams_restore_from_the_wrong_url_leaves_a_hold_after_a_right_one(
+    connect: Connect, tmp_path: Path
+) -> None:
+    (team := filled(connect("exp"), 1)).checkpoint(wrong := tmp_path / "wrong")
+    filled(team, 2).checkpoint(own := tmp_path / "own")
+    team.restore(own, overwrite=True)
+    good = filled(team, 3).checkpoint(own).id
+    team.restore(wrong, overwrite=True)
+    team.checkpoint(own)
+    assert good not in embank.prune_checkpoints(own, keep=1)
+
+
+def test_a_failed_save_does_not_supersede_one_that_was_killed_as_it_finished(
+    connect: Connect, tmp_path: Path
+) -> None:
+    root, url = filled(connect(None), 1), tmp_path / "rows"
+    for number in 1, 2:
+        save(root, tmp_path / "saves", tables_url=str(url), keep=2)
+        os.utime((url / f"saved-{number}").rename(url / f"saving-{number}"), (0, 0))
+        for note in url.glob("saved-*"):
+            note.unlink()
+    root.checkpoint(url)
+    assert prune_a_day_later(url, keep=1) == []
+    save(root, tmp_path / "saves", tables_url=str(url))
+    assert prune_a_day_later(url, keep=1) == [1, 2, 3]

@@ -36,6 +36,7 @@ pub use generations::TableState;
 pub use import::{IdSource, Ids, Import, ImportOptions, ImportSummary, Matrix, Receipt};
 pub use maintenance::{PruneSummary, list, prune, remove_checkpoints, tagged, verify};
 pub use operator::Operator;
+pub use ownership::check_is_no_stray;
 pub use publish::PublishOptions;
 pub use restore::RestoreOptions;
 pub use salvage::{Salvaged, salvage};

@@ -328,7 +328,7 @@ fn save_note(name: &str, kind: &str) -> Option<(u64, u64)> {
 /// The checkpoints that jobs' saves need, whatever backups have followed them.
 ///
 /// In a save's subfolder `tables` its manifests name them. Elsewhere they are the latest `keep` with each kind of note of a
-/// finished save, and each table's latest. A save that is under way has a day, or longer if no later one has its tables.
+/// finished save, and each table's latest. A save that is under way has a day, and stays until later ones have finished.
 fn of_saves(
     location: &Location,
     keep: usize,
@@ -341,11 +341,11 @@ fn of_saves(
     let recent =
         files.iter().filter(|it| it.modified.elapsed().unwrap_or_default() < manifest::ABANDONED_AFTER);
     let mut needed = BTreeSet::from_iter(recent.filter_map(|it| Some(save_note(&it.name, SAVING_NOTE)?.0)));
-    needed.extend(latest_of_each_table(
-        location,
-        checkpoints,
-        [notes(SAVE_NOTE), notes(SAVING_NOTE)].concat(),
-    ));
+    // Such a save may have finished just before it was killed, so only a finished one supersedes it.
+    for note in notes(SAVING_NOTE) {
+        let latest = latest_of_each_table(location, checkpoints, [notes(SAVE_NOTE), vec![note]].concat());
+        needed.extend(latest.contains(&note.0).then_some(note.0));
+    }
     for notes in [notes(SAVE_NOTE), notes(TABLES_NOTE)] {
         let latest = BTreeSet::from_iter(notes.iter().map(|it| it.1));
         let oldest_kept = latest.into_iter().rev().take(keep).next_back().unwrap_or(u64::MAX);
@@ -388,8 +388,10 @@ fn latest_of_each_table(
         };
         let own = checkpoint.tables.iter().filter(|table| {
             // Without a namespace, only its id tells a table from another team's of the same name.
-            let unplaced = checkpoint.namespace.is_none().then_some((checkpoint.cluster, table.id));
-            *latest_of_table.entry((table.name.clone(), unplaced)).or_insert(latest) == latest
+            let mut is_latest =
+                |key| *latest_of_table.entry((table.name.clone(), key)).or_insert(latest) == latest;
+            is_latest(Some((checkpoint.cluster, table.id)))
+                && (checkpoint.namespace.is_none() || is_latest(None))
         });
         own.count() > 0
     });

@@ -20,16 +20,28 @@ use crate::{Error, Result, Transfers};
 #[derive(Clone, Copy, PartialEq)]
 enum Owner {
     Caller,
-    /// A namespace below the caller's.
+    /// A namespace that includes the caller's.
+    Above,
+    /// One below the caller's, or one that has dropped its tables.
     Below,
-    /// Any other.
+    /// Any other, as far as the caller can tell.
     Outside,
     Unknown,
 }
 
 impl Owner {
     fn is_other(self) -> bool {
-        matches!(self, Self::Below | Self::Outside)
+        matches!(self, Self::Above | Self::Below | Self::Outside)
+    }
+
+    /// Given the owners of a location's manifests, the latest first, the place of one that keeps the caller out.
+    ///
+    /// The outermost of the namespaces that have shared a location keeps it, or else the one that came first.
+    fn find_rival(owners: &[Self]) -> Option<usize> {
+        let above = owners.iter().position(|&it| it == Self::Above);
+        let first = owners.iter().rposition(|it| matches!(it, Self::Caller | Self::Outside));
+        let are_all_others = !owners.is_empty() && owners.iter().all(|it| it.is_other());
+        above.or(first.filter(|&at| owners[at] == Self::Outside)).or(are_all_others.then_some(0))
     }
 }
 
@@ -56,24 +68,33 @@ impl Transfers {
                 None => earlier.push(checkpoint),
             }
         }
-        // The outermost of the namespaces that have shared a location keeps it.
-        let owners = self.owners(&earlier)?;
-        let are_all_others = owners.iter().all(|it| it.is_other());
-        let mut owned = earlier.iter().zip(owners);
-        owned.find(|it| are_all_others || it.1 == Owner::Outside).map_or(Ok(()), |it| refuse(it.0))
+        Owner::find_rival(&self.owners(&earlier)?).map_or(Ok(()), |at| refuse(&earlier[at]))
     }
 
-    /// Refuses to follow the `latest` version, if that is another namespace's.
-    pub(crate) fn check_may_publish(&self, location: &Location, latest: &Version) -> Result<()> {
-        let is_other = match &latest.namespace {
-            Some(owner) => owner != self.namespace(),
-            None => {
-                let tables = latest.tables.iter().map(|it| (it.id, &*it.name));
-                latest.cluster == self.id && Live::new(self)?.owner_of(tables)?.is_other()
-            }
+    /// Refuses to add a version to another namespace's location, given its `versions`, the latest first.
+    pub(crate) fn check_may_publish(
+        &self,
+        location: &Location,
+        versions: impl Iterator<Item = Result<Version>>,
+    ) -> Result<()> {
+        let refuse = |Version { number, namespace, .. }: &Version| {
+            Err(self.not_ours(location, format!("version {number}"), namespace.as_ref()))
         };
-        let what = format!("version {}", latest.number);
-        if is_other { Err(self.not_ours(location, what, latest.namespace.as_ref())) } else { Ok(()) }
+        let mut earlier = Vec::new();
+        for version in versions {
+            let version = version?;
+            match &version.namespace {
+                Some(owner) if owner == self.namespace() => return Ok(()),
+                Some(_) => return refuse(&version),
+                None => earlier.push(version),
+            }
+        }
+        let mut live = Live::new(self)?;
+        let owners = earlier.iter().map(|version| match version.cluster == self.id {
+            true => live.owner_of(version.tables.iter().map(|it| (it.id, &*it.name))),
+            false => Ok(Owner::Unknown),
+        });
+        Owner::find_rival(&owners.collect::<Result<Vec<_>>>()?).map_or(Ok(()), |at| refuse(&earlier[at]))
     }
 
     /// Refuses a restore from these `sources` that would take another namespace's tables for the caller's.
@@ -156,10 +177,11 @@ impl Transfers {
             // Only a namespace further up calls a table by the caller's own path, unless that repeats its name.
             let has_our_path = checkpoint.tables.iter().any(|it| ours.relative(&it.name).is_some());
             Ok(match strays.get(&checkpoint.id) {
+                _ if owner == Owner::Outside && has_our_path => Owner::Above,
                 _ if owner != Owner::Unknown => owner,
                 Some(inner) if !may_be_ours(inner) => Owner::Below,
-                None if strays.values().any(|it| may_be_ours(it)) => Owner::Outside,
-                _ if has_our_path && !ours.is_root() => Owner::Outside,
+                None if strays.values().any(|it| may_be_ours(it)) => Owner::Above,
+                _ if has_our_path && !ours.is_root() => Owner::Above,
                 _ => Owner::Unknown,
             })
         };
@@ -191,16 +213,19 @@ impl<'a> Live<'a> {
             match self.names.get(&id) {
                 Some(name) if name == saved => return Ok(Owner::Caller),
                 Some(name) if prefix(name, saved).is_some() => return Ok(Owner::Below),
-                Some(name) if prefix(saved, name).is_some() => return Ok(Owner::Outside),
+                Some(name) if prefix(saved, name).is_some() => return Ok(Owner::Above),
                 _ => {}
             }
         }
-        for (id, _) in tables {
+        for (id, _) in tables.clone() {
             if self.is_outside(id)? {
                 return Ok(Owner::Outside);
             }
         }
-        Ok(Owner::Unknown)
+        // The caller's table has had that name since before the saved one was made.
+        let is_older = |(id, saved)| self.catalog.named(saved).is_some_and(|it| it.id < id);
+        let mut made_here = tables.filter(|it| it.0 <= self.catalog.last_table);
+        Ok(if made_here.any(is_older) { Owner::Below } else { Owner::Unknown })
     }
 
     /// Whether there is such a table, although the caller does not see it. A shard knows all of them.
@@ -229,6 +254,21 @@ pub(crate) fn readable(location: &Location) -> Result<impl Iterator<Item = Resul
     Ok(Checkpoint::each(location)?
         .filter(|read| !matches!(read, Err(Error::Refused(Cause::File { fault: FileFault::Damaged, .. }))))
         .map(move |read| read.map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))))
+}
+
+/// Refuses to take `latest` for the latest of its location, if a namespace further down has put it there.
+pub fn check_is_no_stray(location: &Location, latest: &Checkpoint) -> Result<()> {
+    if latest.namespace.is_some() {
+        return Ok(());
+    }
+    let all = Vec::from_iter(Checkpoint::each(location)?.flatten());
+    strays(&all).get(&latest.id).map_or(Ok(()), |inner| {
+        Err(Error::Invalid(format!(
+            "several namespaces have shared {location}, and its latest checkpoint, {}, is of {inner}. Take a new \
+             checkpoint first",
+            latest.id
+        )))
+    })
 }
 
 /// Those of the `checkpoints` that record no namespace, and are of one below another's: for each number, the path down to it.

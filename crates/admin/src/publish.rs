@@ -68,9 +68,10 @@ impl Transfers {
             )));
         }
         let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
-        match &before {
-            Some(before) => self.check_may_publish(location, before)?,
-            None => latest_sound(location)?.map_or(Ok(()), |it| self.check_may_publish(location, &it))?,
+        if before.as_ref().is_none_or(|it| it.namespace.as_ref() != Some(self.namespace())) {
+            let latest_first = Version::list(location)?.into_iter().rev();
+            let sound = latest_first.filter_map(|(number, _)| read_if_sound(location, number).transpose());
+            self.check_may_publish(location, sound)?;
         }
         let highest = last.max(Version::last_attempt(location)?);
         // However quick the last version was, this one begins in another millisecond.
@@ -128,11 +129,6 @@ impl Transfers {
         }
         Ok(version)
     }
-}
-
-fn latest_sound(location: &Location) -> Result<Option<Version>> {
-    let mut latest_first = Version::list(location)?.into_iter().rev();
-    latest_first.find_map(|(number, _)| read_if_sound(location, number).transpose()).transpose()
 }
 
 fn read_if_sound(location: &Location, number: u64) -> Result<Option<Version>> {

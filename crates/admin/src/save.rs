@@ -374,7 +374,7 @@ impl Save<'_> {
     fn hold_unless_superseded(&self, earlier: &Earlier<'_>, new: &Checkpoint) -> Result<()> {
         let Earlier { checkpoint: earlier, is_ahead } = earlier;
         let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
-        let is_from_elsewhere = new.history > earlier.history && self.is_restored_from_elsewhere(earlier)?;
+        let is_from_elsewhere = self.is_restored_from_elsewhere(earlier)?;
         let replaced = BTreeSet::from_iter(earlier.tables.iter().filter_map(|old| {
             let it = successor(old).filter(|it| it.id != old.id)?;
             let is_overwritten =
@@ -387,7 +387,7 @@ impl Save<'_> {
         let why = if is_ahead.load(Relaxed) || new.history < earlier.history {
             self.location.hold(id)?;
             "it has updates that the cluster lacks".to_owned()
-        } else if is_from_elsewhere {
+        } else if new.history > earlier.history && is_from_elsewhere {
             self.location.hold(id)?;
             "its tables have been restored from another URL, or only in part".to_owned()
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
@@ -400,7 +400,7 @@ impl Save<'_> {
             format!("its table {name:?} has been replaced")
         } else if let Some((name, ..)) = replaced.first()
             // Tables that are imported afresh every hour must not keep a day's checkpoints.
-            && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?}").as_bytes()))?
+            && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?} {is_from_elsewhere}").as_bytes()))?
         {
             format!("its table {name:?} has been replaced")
         } else {
@@ -420,7 +420,11 @@ impl Save<'_> {
             .tables
             .iter()
             .filter_map(|old| self.catalog.named(&old.name).map(|it| it.id).filter(|&id| id != old.id));
-        let stats = match self.transfers.table_stats(&Vec::from_iter(successors)) {
+        let successors = Vec::from_iter(successors);
+        if successors.is_empty() {
+            return Ok(false);
+        }
+        let stats = match self.transfers.table_stats(&successors) {
             Err(Error::Refused(Cause::TableDropped { .. })) => return Ok(true),
             stats => stats?,
         };

@@ -10,7 +10,7 @@
 //! - its restore left out a table that the cluster lacks;
 //! - it is the last of another cluster, or the last before an accepted loss, or has updates that the cluster's disks
 //!   lack;
-//! - it is the last before the cluster was restored from another location;
+//! - it is the last before a restore from another location. Restores of only some tables hold one a day;
 //! - it is the last before a table was dropped, closed or replaced. A table that is imported again and again, with at least
 //!   half of its rows, holds only one a day. `embank.torch.save` holds none in its own folder.
 //!

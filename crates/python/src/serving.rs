@@ -281,6 +281,9 @@ impl Source {
             }
             if checkpoint.is_some() || !location.exists(INDEX)? && !manifest::ids(location)?.is_empty() {
                 let found @ Checkpoint { id, created, .. } = Checkpoint::load(location, checkpoint)?;
+                if checkpoint.is_none() {
+                    embank_admin::check_is_no_stray(location, &found)?;
+                }
                 return Ok(Self::Checkpoint {
                     tables: location
                         .with_readers_hold(id, || read_checkpoint(location, &found, &selection))?,

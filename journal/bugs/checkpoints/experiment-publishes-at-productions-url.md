@@ -12,7 +12,7 @@ A version did not record its namespace.
 
 ## The fix
 
-[A location belongs to one namespace](../../design/a-location-has-one-namespace.md).
+[A location belongs to one namespace](../../design/a-location-has-one-namespace.md). At first only the latest version counted, and a tester showed that one stray version of 0.5 then locked production out. Versions now follow the same rule as checkpoints.
 
 ## What it cost
 

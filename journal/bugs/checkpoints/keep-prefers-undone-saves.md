@@ -12,7 +12,7 @@ Within an epoch, saves rank by step, so the undone ones outranked the earlier go
 
 ## The fix
 
-The prune counts undone saves last.
+The prune counts undone saves last. A tester then showed that a prune of the `tables_url` still went by the numbers, and took the good save's rows. So after a roll-back, each save that stays gets a note with its place.
 
 ## What it cost
 

@@ -12,7 +12,9 @@ A prune spared the latest `keep` notes of finished saves, of all jobs together.
 
 ## The fix
 
-Each table also keeps its latest checkpoint that has a note. A folder removes a save's note with the save.
+Each table also keeps its latest checkpoint that has a note.
+
+At first a folder also removed a save's note with the save. A tester showed that this lost the rows of a copy of the folder, and of a new save that had got the same number in an emptied `tables_url`. So notes stay.
 
 ## What it cost
 

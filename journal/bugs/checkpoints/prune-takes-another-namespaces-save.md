@@ -16,7 +16,7 @@ A manifest had names without their namespace.
 
 ## What it cost
 
-Two namespaces cannot share a `tables_url`.
+Two namespaces cannot share a `tables_url`. If a job rolls back after the upgrade, its last checkpoint of 0.5 stays until somebody deletes its note.
 
 ## The test
 

@@ -12,7 +12,7 @@ A restore took every name in a manifest to be of the caller's namespace.
 
 ## The fix
 
-[A location belongs to one namespace](../../design/a-location-has-one-namespace.md). A restore in another must name its tables.
+[A location belongs to one namespace](../../design/a-location-has-one-namespace.md). A restore in another must name its tables. A tester added a proof for a dropped experiment's checkpoint of 0.5: the caller's live table of that name is older than the saved one.
 
 ## What it cost
 

@@ -12,7 +12,7 @@ A checkpoint held the one before if a table had been replaced, but not if a rest
 
 ## The fix
 
-That exception now needs the tables' origin to be a checkpoint in the same location.
+That exception now needs the tables' origin to be a checkpoint in the same location. A tester found the same loss after a restore of some tables, if another had used up the day's one hold. Restores from elsewhere now have one a day of their own. One for each would let a job's restarts keep all of a day's backups.
 
 ## What it cost
 

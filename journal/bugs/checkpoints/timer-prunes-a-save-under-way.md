@@ -12,7 +12,7 @@ Between its checkpoint and its manifest, a save had neither the lock nor a note.
 
 ## The fix
 
-A job's checkpoint gets the file `saving-N` under the lock, and the save removes that when it is in force. A prune spares such a checkpoint for a day, or for longer if no later save has its tables. A hold would have kept a folder from clearing its own killed saves.
+A job's checkpoint gets the file `saving-N` under the lock, and the save removes that when it is in force. A prune spares such a checkpoint for a day, and until later saves of its tables have finished. A hold would have kept a folder from clearing its own killed saves.
 
 ## What it cost
 

@@ -179,13 +179,15 @@ class SaveFolder:
             self._files.publish(file_name(save.number, f"epoch-{saver.epoch}"), str(cluster).encode())
         saver.unmoved = []
 
-    def keep_rows_elsewhere(self, save: Entry) -> None:
-        """Has a prune of this save's ``tables_url`` keep its rows as long as the newest save's there."""
-        if url := save.about.get("tables_url"):
-            files, own = _native.Files(url), save.about["checkpoint"]
-            notes = filter(None, (re.fullmatch(r"saved-(?:\d+-)?(\d+)", it) for it in files.names()))
-            if (newest := max((int(it[1]) for it in notes), default=0)) != own:
-                files.publish(f"saved-{own}-{max(own, newest)}", b"")
+    def keep_rows_elsewhere(self, *saves: Entry) -> None:
+        """Has a prune of their ``tables_url`` keep these saves' rows as long as the newest so many there."""
+        for place, save in enumerate(saves):
+            if url := save.about.get("tables_url"):
+                files, own = _native.Files(url), save.about["checkpoint"]
+                notes = filter(None, (re.fullmatch(r"saved-(?:\d+-)?(\d+)", it) for it in files.names()))
+                newest = sorted({int(it[1]) for it in notes}, reverse=True)[place:] or [0]
+                if newest[0] != own:
+                    files.publish(f"saved-{own}-{max(own, newest[0])}", b"")
 
     def depends_on_cluster(self) -> bool:
         """Whether, in version 0.3 or 0.4, a cluster has gone behind a save that another one had made."""
@@ -206,9 +208,11 @@ class SaveFolder:
         The new save stands even if this fails.
         """
         try:
-            if own.about["tables_url"]:
-                self.keep_rows_elsewhere([it for it in listing.complete if it.has_rows][-1])
             needless = [it for it in _needless(own, listing, keep, saver) if it.number != spared]
+            if own.about["tables_url"]:
+                best = [it for it in reversed(listing.complete) if it.has_rows and it not in needless]
+                has_gone_back = any(map(listing.is_undone, best + needless))
+                self.keep_rows_elsewhere(*sorted(best, key=listing.is_undone)[: None if has_gone_back else 1])
             for save in needless:
                 self._remove(save, listing.names)
             kept = [it for it in listing.entries if it not in needless]
@@ -299,8 +303,6 @@ class SaveFolder:
         marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{save.token}(-\d+)*", it)]
         for name in [manifest] * (manifest in names) + [save.dense_file, *marks, begun]:
             self._files.remove(name)
-        if url := about.get("tables_url"):  # A prune there need no longer keep its rows.
-            _native.Files(url).remove(f"saved-{about['checkpoint']}")
         return True
 
     def _remove_old_save(self, save: Entry) -> None:
