@@ -753,6 +753,15 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Saving, restoring and object stores
 
+- [One namespace's checkpoint spoilt all later backups at its URL](checkpoints/namespaces-checkpoint-spoils-backups.md)
+- [A restore took another namespace's tables for its own](checkpoints/restore-crosses-namespaces.md)
+- [A save that was refused took another team's folder for good](checkpoints/failed-save-claims-a-folder.md)
+- [Teams and the operator got in the way of each other's restores](checkpoints/teams-and-the-clusters-restore.md)
+- [A restore into an empty namespace skipped the check for room](checkpoints/empty-namespace-skips-the-room-check.md)
+- [One team's crash loop failed every checkpoint of the cluster](checkpoints/crash-loop-fails-every-backup.md)
+- [A roll-back on a copy of a cluster undid production's saves](checkpoints/roll-back-on-a-copy-undoes-saves.md)
+- [A listing missed both a file and the one that replaced it](checkpoints/listing-misses-a-file-and-its-successor.md)
+- [A checkpoint rested after every four removals](checkpoints/checkpoint-rests-after-four-removals.md)
 - [A full catalog could not be restored whole over tables with other settings](checkpoints/full-catalog-cannot-be-restored-whole.md)
 - [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
 - [An accepted loss left the moment of a table that 0.3 had loaded](checkpoints/upgraded-table-keeps-its-moment.md)
@@ -795,6 +804,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Exports, imports and readers
 
+- [An experiment could publish at production's URL](checkpoints/experiment-publishes-at-productions-url.md)
+- [A reader that was cut off from its store was not stale](checkpoints/cut-off-reader-is-not-stale.md)
 - [A traced scorer kept the example's rows](torch/traced-scorer-kept-the-examples-rows.md)
 - [A scorer followed a version with another number of buckets, pooling or padding](torch/scorer-took-other-buckets.md)
 - [A scorer of a TorchRec model got its columns in another order](torch/scorer-had-another-order-of-columns.md)
@@ -891,6 +902,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Pruning
 
+- [A prune kept a failed save, and deleted that job's finished one](checkpoints/prune-keeps-a-failed-save.md)
+- [A prune deleted another namespace's only save](checkpoints/prune-takes-another-namespaces-save.md)
+- [A timer pruned the rows of a save that then succeeded](checkpoints/timer-prunes-a-save-under-way.md)
+- [Backups pruned the rows of a framework's latest save](checkpoints/backups-prune-a-frameworks-save.md)
+- [`keep` pruned an older good save, and kept those that a roll-back had undone](checkpoints/keep-prefers-undone-saves.md)
+- [A whole restore from the wrong URL left no hold on the last good checkpoint](checkpoints/restore-from-the-wrong-url-leaves-no-hold.md)
+- [A hold's age came from two clocks](checkpoints/hold-ages-by-two-clocks.md)
+- [A hold expired while its table was still closed](checkpoints/hold-expires-beside-a-closed-table.md)
 - [Release 0.2 pruned for the sake of a partial checkpoint](checkpoints/old-prune-and-partial-manifests.md)
 - [A slow prune took the checkpoint that was being restored](checkpoints/prune-overtakes-a-restore.md)
 - [Holds went by the latest manifest alone](checkpoints/holds-go-by-one-manifest.md)
