@@ -201,7 +201,7 @@ impl Shard {
 
     /// The memory that the tables and the writers take.
     pub fn memory_bytes(&self) -> u64 {
-        self.tables.footprint().memory_bytes + self.writers.bytes()
+        self.tables.footprint().memory_bytes + self.writers.bytes() + self.tier.loading_bytes
     }
 
     /// Gives back a little of the memory of removed rows, and says whether to call again at once. It changes no result.

@@ -74,7 +74,10 @@ impl Loader {
         let saved = place_block(&tier.reads, place, &block, encoded);
         tier.reads.note_written(1);
         if let Block::Tombstones(id, tombstones) = &block {
-            self.tombstones.entry(*id).or_default().add(tombstones);
+            let loaded = self.tombstones.entry(*id).or_default();
+            tier.loading_bytes -= loaded.memory_bytes();
+            loaded.add(tombstones);
+            tier.loading_bytes += loaded.memory_bytes();
         }
         // A table that the header lacks was dropped before it, or else the replay makes it anew.
         if let Block::Rows(id, rows) = &block
@@ -131,7 +134,7 @@ impl Loader {
         if consistent_at < self.shard.applied {
             return Err(Malformed::Content("the scan ended before it began"));
         }
-        self.shard.tier.is_loading = false;
+        (self.shard.tier.is_loading, self.shard.tier.loading_bytes) = (false, 0);
         // The extents may lack any row that was removed before then. The replay makes those tombstones anew.
         self.saver.freed_at = consistent_at;
         for id in self.tombstones.keys() {

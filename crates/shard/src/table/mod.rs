@@ -8,6 +8,7 @@ mod resident;
 mod scanning;
 mod stats;
 mod stored;
+mod tombstones;
 
 use std::collections::VecDeque;
 
@@ -19,7 +20,7 @@ use zerocopy::{IntoBytes, transmute_mut, transmute_ref};
 pub(crate) use self::cold::find_cold;
 pub(crate) use self::resident::{ResidentId, RowBatch, fetch_headers};
 pub(crate) use self::stats::PushStats;
-pub(crate) use self::stored::{LoadedTombstones, Tombstone};
+pub(crate) use self::tombstones::{LoadedTombstones, Tombstone};
 use crate::apply::lease::RowUsage;
 use crate::config::ShardConfig;
 use crate::persist::copy_on_write::CopyOnWrite;

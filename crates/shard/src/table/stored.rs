@@ -1,15 +1,12 @@
 //! How whole rows enter and leave a table: as blocks for an extent, a peer or a restore, and by removal.
 
-use std::collections::BTreeMap;
-
 use embank_planted::planted;
 use embank_rows::{Rounding, RowId, Storage, Version};
 use embank_store::{Place, RowHeader, RowStore, SavedRows, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
-use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::{ApplyContext, RowBatch, ShardTable};
+use super::{ApplyContext, LoadedTombstones, RowBatch, ShardTable, Tombstone};
 use crate::apply::lease::RowUsage;
 use crate::persist::block::{BlockRow, RowBlock};
 use crate::persist::copy_on_write::CopyOnWrite;
@@ -20,31 +17,6 @@ use crate::retention::forgetting::Census;
 const SHRINK_STEP_BYTES: u64 = 512 << 10;
 /// Few enough rows that they and their buckets are still in the processor's cache when they are removed.
 const REMOVED_AT_ONCE: usize = 256;
-
-/// Says that the copies of a row from before some entry are void.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Tombstone {
-    id: RowId,
-    pub removed_at: LogIndex,
-}
-
-/// The latest tombstone of each id, in the part of a table's extents that has been loaded.
-#[derive(Default)]
-pub(crate) struct LoadedTombstones(BTreeMap<RowId, LogIndex>);
-
-impl LoadedTombstones {
-    pub fn add(&mut self, tombstones: &[Tombstone]) {
-        for &Tombstone { id, removed_at } in tombstones {
-            let latest = self.0.entry(id).or_default();
-            *latest = removed_at.max(*latest);
-        }
-    }
-
-    /// Whether the latest copy of a row is void. A scan may have seen a removed row come back.
-    fn void(&self, header: &RowHeader) -> bool {
-        self.0.get(&{ header.id }).is_some_and(|&removed_at| changed_at(header) < removed_at)
-    }
-}
 
 impl ShardTable {
     /// What one of its rows takes as it is stored: in memory, in an extent, and in a copy to a peer.
@@ -123,8 +95,7 @@ impl ShardTable {
 
     /// The same for all `tombstones` of entries `after` this one, which no replay will come to.
     pub fn remove_void_after(&mut self, tombstones: &LoadedTombstones, after: LogIndex) {
-        let later = tombstones.0.iter().filter(|it| *it.1 > after);
-        self.remove_void(&Vec::from_iter(later.map(|(&id, &removed_at)| Tombstone { id, removed_at })));
+        self.remove_void(&Vec::from_iter(tombstones.iter().filter(|it| it.removed_at > after)));
     }
 
     /// Notes that [`Self::load_saved`] has had all blocks.

@@ -27,6 +27,8 @@ pub(crate) struct Tier {
     hand: Hand,
     /// Extents are being loaded, for which tables keep the ids of their cold rows.
     pub is_loading: bool,
+    /// What the tombstones take meanwhile.
+    pub loading_bytes: u64,
     /// Extents whose unreadable rows have been mended or have gone with their tables, so that they can be written anew.
     pub repairable: Vec<ExtentId>,
 }
@@ -39,6 +41,7 @@ impl Tier {
             fetches: RefCell::default(),
             hand: Hand::default(),
             is_loading: false,
+            loading_bytes: 0,
             repairable: Vec::new(),
         }
     }

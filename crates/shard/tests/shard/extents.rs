@@ -498,3 +498,20 @@ fn memory_and_disk_are_given_back_when_most_rows_are_removed() {
     assert_eq!(saved.logged.shard.table_stats(TABLE).unwrap().versions, ROWS + ROWS / 10);
     assert!(saved.restart(0));
 }
+
+#[test]
+fn the_tombstones_that_a_restart_keeps_count_as_memory_until_it_ends() {
+    let (mut saved, _) = filled();
+    saved.logged.apply(crate::removal(TABLE, (0..ROWS / 100).map(RowId).collect()));
+    saved.flush(false);
+    let (mut disk, found) = Disk::open(saved.disk.fs_mut().clone(), DISK).unwrap();
+    let manifest = found.manifest.unwrap();
+    let mut loader = Loader::new(config(), saved.config, manifest.header).unwrap();
+    let Ok(Some(Completion::Loaded(blocks))) = disk.run(Command::Load { bytes: usize::MAX }) else {
+        panic!()
+    };
+    blocks.iter().for_each(|(extent, block)| loader.add_saved(*extent, block).unwrap());
+    let loading_bytes = loader.shard().memory_bytes();
+    let (shard, _) = loader.finish(manifest.consistent_at).unwrap();
+    assert!(loading_bytes >= shard.memory_bytes() + ROWS / 100 * 16);
+}
