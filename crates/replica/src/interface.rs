@@ -98,6 +98,20 @@ pub struct MemoryShare {
     pub queue_bytes: usize,
 }
 
+impl MemoryShare {
+    /// Each queue gets one part in this many of [`Self::queue_bytes`].
+    pub(crate) const QUEUES: usize = 4;
+    /// With less than this in a queue, a shard could not keep a disk busy by itself.
+    pub(crate) const BUSY_QUEUE_BYTES: usize = 8 << 20;
+    /// So many replicas of a server get that much however short its memory is. More share theirs, as they do the disk.
+    const BUSY_REPLICAS: usize = 16;
+
+    /// The least [`Self::queue_bytes`] for each of a server's `replicas`.
+    pub fn least_queue_bytes(replicas: usize) -> usize {
+        Self::QUEUES * Self::BUSY_QUEUE_BYTES * Self::BUSY_REPLICAS / replicas.max(Self::BUSY_REPLICAS)
+    }
+}
+
 /// Asks the driver for room for a reply of so many bytes on a connection. A read waits until it gets some.
 pub type ReserveReply<'a> = &'a mut dyn FnMut(ConnectionId, usize) -> bool;
 

@@ -51,8 +51,6 @@ const SYNC_BYTES: u64 = 64 << 20;
 
 /// Rows may pass their share by this much, so that ordinary pushes go on until the budget is really spent.
 const GROWTH_MARGIN_BYTES: u64 = 1 << 20;
-/// No queue is made smaller than this for lack of memory, or the shard could not keep its disk busy.
-const MIN_QUEUE_BYTES: usize = 8 << 20;
 
 /// One server's copy of one shard.
 ///
@@ -801,7 +799,7 @@ impl Core {
 
     /// The bound on one of the queues, which would be `configured` with memory to spare.
     fn queue_limit(&self, configured: usize) -> usize {
-        configured.min((self.share.queue_bytes / 4).max(MIN_QUEUE_BYTES))
+        configured.min(self.share.queue_bytes / MemoryShare::QUEUES)
     }
 
     /// A new replica is loading too, until its first turn.

@@ -1256,3 +1256,14 @@ fn entries_that_come_just_before_a_copy_is_replaced_go_to_its_old_files() {
         }
     }
 }
+
+#[test]
+fn a_stalled_shard_holds_no_more_pushes_than_its_share_of_the_memory() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    pair.replicas[0].0.set_memory_share(MemoryShare { rows_bytes: u64::MAX, queue_bytes: 40_000 });
+    pair.is_cut = true;
+    let refused = (1..2000).find_map(|sequence| refusal(pair.push(writer, sequence, 1.0)));
+    assert!(refused == Some(Refusal::Busy) && pair.replicas[0].0.stats().held_bytes < 40_000);
+    assert!((16..2000).all(|replicas| replicas * MemoryShare::least_queue_bytes(replicas) <= 512 << 20));
+}

@@ -37,7 +37,7 @@ use crate::writes::scheduler::{Demands, Offer, Scheduler};
 use crate::writes::waiters::{Waiters, answer};
 use crate::writes::whole_rows::RecentWrites;
 use crate::writes::writers::Writers;
-use crate::{Core, MIN_QUEUE_BYTES};
+use crate::{Core, MemoryShare};
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -580,7 +580,8 @@ impl Writes {
 
 /// How large the parts of all open rounds may be. A part may keep more of its frame in memory than it counts for.
 fn max_staged_bytes(spare_bytes: u64, core: &Core) -> usize {
-    (spare_bytes.min(core.ready_bytes()) as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes)
+    let least_bytes = core.queue_limit(MemoryShare::BUSY_QUEUE_BYTES);
+    (spare_bytes.min(core.ready_bytes()) as usize / 4).max(least_bytes).min(core.config.open_rounds_bytes)
 }
 
 /// The applied state, if `caller` may write to it.

@@ -237,7 +237,9 @@ impl HostedReplica {
         let Summary { memory_bytes, owed_bytes, .. } = self.summary();
         MemoryShare {
             rows_bytes: memory_bytes + capacity.free_memory_for(owed_bytes),
-            queue_bytes: (self.server.buffers.pool_bytes / replicas).max(free_bytes as usize / 4),
+            queue_bytes: (self.server.buffers.pool_bytes / replicas)
+                .max(free_bytes as usize / 4)
+                .max(MemoryShare::least_queue_bytes(replicas)),
         }
     }
 
