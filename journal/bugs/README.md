@@ -653,6 +653,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Failover, moves and local clusters
 
+- [A slow or full holder was dropped before it was replaced](cluster/slow-holder-was-dropped-before-it-was-replaced.md)
+- [The status counted a copy that had not been read](cluster/status-counted-an-unread-copy.md)
+- [Large rounds made each primary in turn pass for slow](cluster/large-rounds-passed-for-slowness.md)
+- [A server that was out of memory kept its copies, though others had room](cluster/server-out-of-memory-kept-its-copies.md)
+- [A former holder that could not be dialled displaced its successor](cluster/undiallable-holder-displaced-its-successor.md)
 - [Workers that were paused in large calls held up other jobs](cluster/paused-workers-hold-up-other-jobs.md)
 - [A crowd of slow readers held up another job](cluster/slow-readers-hold-up-other-jobs.md)
 - [A sound host drew lots with its own job's slow readers](cluster/sound-host-ranks-with-its-slow-job.md)
@@ -686,6 +691,12 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Full disks and full memory
 
+- [A disk that was full for a moment gave up the second copy](storage/full-disk-gave-up-the-second-copy.md)
+- [After one loss, archives were loaded without the memory for them](storage/archives-loaded-without-room.md)
+- [An archive with no room for its next base was never moved](storage/archive-had-no-room-for-its-next-base.md)
+- [A third holder was copied without end](storage/third-holder-was-copied-without-end.md)
+- [Stalled shards held pushes far past `--memory`](storage/stalled-shards-held-pushes-past-the-memory.md)
+- [A restart kept all tombstones in memory, uncounted](storage/restart-kept-tombstones-uncounted.md)
 - [A cluster on one disk did not start once that had filled](storage/coordinator-had-no-room-to-start.md)
 - [A worker could fill the log by counting rows](storage/counting-rows-fills-the-log.md)
 - [A `degraded` shard's log filled its primary's disk](storage/degraded-primary-never-trimmed.md)
@@ -721,6 +732,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Syncs, disk errors and formats
 
+- [One bad bit in a log stopped the whole server](storage/damaged-log-stopped-the-server.md)
+- [Damage that a restart found raised no alert](storage/damage-at-a-restart-raised-no-alert.md)
 - [`salvage` passed over a closed table](storage/salvage-skips-unfinished-tables.md)
 - [`salvage` was silent about a log whose end was missing](storage/salvage-misses-the-logs-end.md)
 - [Salvage dropped the sound log before a damaged record](storage/salvage-drops-the-log-before-damage.md)

@@ -405,7 +405,8 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, space: &Free
     let Some(log) = monitor.replica(backup, shard).filter(|report| report.rows == RowsHeld::Missing) else {
         return;
     };
-    if let Some(member) = monitor.former_holder(map, shard, log, pair.without(backup)) {
+    let former = monitor.former_holder(map, shard, log, pair.without(backup));
+    if let Some(member) = former.filter(|&it| monitor.may_displace_learner(placement, it)) {
         let is_archive = !space.has_room(map, shard, member);
         map.shards[shard.0 as usize].learner =
             Some(Learner { is_archive, ..Learner::new(member, backup.server) });
@@ -546,8 +547,14 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
             // A rebuild has the link and the disk first.
             let must_wait = [leaves, member].iter().any(|it| unsettled.contains(&it.server))
                 || [pair.primary, member].iter().any(|it| load.get(it.server).rebuilding > 0);
+            // Counts say nothing of bytes. A server that is out of memory gives one copy at a time, until it has some.
+            let frees_memory = Some(leaves) != pair.archive()
+                && space.lacks_memory(leaves)
+                && !is_giving(map, monitor, leaves)
+                && monitor.dial(member) == Dial::Reached;
             if is_drained(leaves)
                 || is_misplaced
+                || frees_memory
                 || (giver > taker && monitor.dial(member) == Dial::Reached && !must_wait)
             {
                 // If its primary has too many, one handover afterwards evens that out as well.
@@ -558,6 +565,15 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         }
     }
     moves.into_iter().max_by_key(|(benefit, ..)| *benefit).map(|(_, shard, learner)| (shard, learner))
+}
+
+/// Whether one of the copies on `member` is being replaced, or has been and is yet to be deleted.
+fn is_giving(map: &ClusterMap, monitor: &Monitor, member: Member) -> bool {
+    monitor.report(member).into_iter().flat_map(|it| &it.replicas).any(|copy| {
+        let learner = map.placement(copy.shard).learner;
+        !map.names(copy.shard, member.server)
+            || learner.is_some_and(|it| it.relieves() == Some(member.server))
+    })
 }
 
 /// A chain of handovers that takes one primary from a server and gives one to a server with at least

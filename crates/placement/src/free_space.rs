@@ -84,6 +84,11 @@ impl<'a> FreeSpace<'a> {
         self.left.get(&member.server).is_some_and(|left| left.memory < left.slack || left.disk <= 0)
     }
 
+    /// Whether it is short of memory, by more than a copy that it has just been given could explain.
+    pub fn lacks_memory(&self, member: Member) -> bool {
+        self.left.get(&member.server).is_some_and(|left| left.memory < left.slack / 2)
+    }
+
     /// Whether `member` has the rows of `shard`, or room that is reserved for them, or room to reserve.
     pub fn has_room(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
         planted!(Bug::IgnoresFreeSpace, return true);

@@ -742,6 +742,12 @@ impl Monitor {
         placement.learner.is_some_and(|it| it.is_awaited || !self.last_lacked_rows(it.member, shard))
     }
 
+    /// Whether a former holder may take the place of any learner. One that cannot be dialled would most likely be given up
+    /// again, and undo the other's copy each time.
+    pub fn may_displace_learner(&self, placement: &Placement, member: Member) -> bool {
+        placement.learner.is_none() || self.dial(member) != Dial::Failed
+    }
+
     /// Whether it was slow, and has yet to show that it no longer is.
     pub fn is_on_trial(&self, member: Member) -> bool {
         self.standing(member.server) == Some(Standing::OnTrial)

@@ -91,7 +91,9 @@ pub(crate) fn recall(
         return None;
     }
     let log = monitor.replica(pair.primary, shard)?;
-    let member = monitor.former_holder(map, shard, log, pair)?;
+    let member = monitor
+        .former_holder(map, shard, log, pair)
+        .filter(|&it| monitor.may_displace_learner(placement, it))?;
     let wants_archive = map.settings.third_holder? == ThirdRole::Archive;
     if (!wants_archive || !monitor.was_archived(member, shard)) && space.has_room(map, shard, member) {
         return Some(Learner::third(member, ThirdRole::Copy));

@@ -1583,8 +1583,15 @@ fn a_server_that_is_nearly_out_of_memory_gives_to_a_newcomer_first() {
         let mut cluster = Cluster::new(24, 12, 1);
         cluster.out_of_memory.insert(full);
         cluster.servers.insert(12, 12);
+        let relieved = |cluster: &Cluster| {
+            Vec::from_iter(cluster.map().shards.iter().filter_map(|it| Some(it.learner?.replaces.0)))
+        };
+        while relieved(&cluster).is_empty() {
+            cluster.tick();
+        }
+        assert!(relieved(&cluster).contains(&full), "another gives first");
         cluster.run(60);
-        assert_eq!(cluster.copies_on(full), 2, "it gives until the newcomer has as many");
+        assert_eq!(cluster.copies_on(full), 0, "it gives for as long as it lacks memory");
     }
 }
 
@@ -1782,4 +1789,35 @@ fn a_copy_that_keeps_filling_its_disk_is_tried_more_and_more_seldom() {
         cluster.learners
     };
     assert_eq!([50, 200, 200].map(&mut tries_after), [2, 3, 4]);
+}
+
+#[test]
+fn a_server_that_is_out_of_memory_gives_one_copy_at_a_time_though_the_counts_are_even() {
+    let mut cluster = Cluster::new(8, 4, 1);
+    cluster.out_of_memory.insert(0);
+    for _ in 0..100 {
+        cluster.tick();
+        assert!(cluster.map().shards.iter().filter(|it| it.learner.is_some()).count() <= 1);
+    }
+    assert_eq!(cluster.copies_on(0), 0);
+}
+
+#[test]
+fn a_former_third_holder_that_cannot_be_dialled_displaces_no_learner() {
+    let mut cluster = with_three_copies(1, 4, 1);
+    let holders = holders_of_first(&cluster);
+    let (former, newcomer) = (holders[2], 6 - holders.iter().sum::<u32>());
+    cluster.adjust = Box::new(move |server, it| {
+        it.learner = it.learner.map(|(learner, _)| (learner, FollowerStatus::Behind));
+        if server == newcomer {
+            it.rows = RowsHeld::Missing;
+        }
+    });
+    cluster.closing.insert(former, cluster.report(former).replicas);
+    cluster.servers.remove(&former);
+    cluster.run(3);
+    cluster.servers.insert(former, former);
+    cluster.unreachable.insert(former);
+    cluster.run(3);
+    assert_eq!(cluster.map().shards[0].learner.unwrap().member, member(newcomer));
 }

@@ -127,12 +127,13 @@ fn an_archive_without_the_memory_for_its_rows_stands_in_as_it_is() {
 
 #[test]
 fn a_server_that_starts_keeps_no_more_unwanted_copies_in_memory_than_fit() {
-    let (mut world, budget) = three_with_archives(0, 88);
-    world.inject(Fault::Leave(0));
-    world.run_for(Duration::from_secs(12));
+    let (mut world, _) = three_with_archives(0, 88);
+    let needed = world.memory_bytes(0);
+    world.inject(Fault::Stop(0, Stop::Clean));
     world.inject(Fault::Kill(Host::Coordinator(0)));
+    world.inject(Fault::SetMemoryBudget(0, needed / 2));
     world.inject(Fault::Start(Host::Server(0)));
     world.run_for(Duration::from_secs(3));
-    assert!(world.memory_bytes(0) <= budget * 11 / 10, "{} of {budget}", world.memory_bytes(0));
+    assert!(world.memory_bytes(0) <= needed * 2 / 3, "{} of {needed}", world.memory_bytes(0));
     world.finish();
 }
