@@ -207,6 +207,30 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An old `Save` resumed a later save with its number](torch/old-save-object-names-another.md)
 - [A resume paired a save with the rows of another copy of its cluster](torch/skip-ahead-takes-another-pasts-rows.md)
 - [`"skip ahead"` replayed batches in windows, at a second restart and after a refusal](torch/skip-ahead-replays-batches.md)
+- [A restart gave up its announcement at one error, and one missing table hid all moments](torch/announcement-given-up-at-one-error.md)
+- [A checkpoint vouched for a state dict despite an outside write](torch/checkpoint-vouches-despite-an-outside-write.md)
+- [After 100 terms, `resume` took a colleague for a rival](torch/colleague-forgotten-after-100-terms.md)
+- [The example replayed whole days after an older save had come back](torch/example-replays-days-after-an-older-save.md)
+- [Without its saves, the example trained all days again and published that](torch/example-retrains-without-its-saves.md)
+- [A save had a reader that was ahead, if a data set wrapped it](torch/save-has-a-wrapped-reader-ahead.md)
+- [A save did not resume after a ninth rounding](torch/save-refused-after-a-ninth-rounding.md)
+- [In windows, `"skip ahead"` skipped unseen batches if tables took turns](torch/skip-ahead-counts-turns-twice.md)
+- [`"skip ahead"` forgot the ranks of a restart that never saved](torch/skip-ahead-forgets-a-restarts-ranks.md)
+- [`"skip ahead"` forgot a stride that came and went](torch/skip-ahead-forgets-a-stride.md)
+- [`"skip ahead"` missed the step of a host that was cut off](torch/skip-ahead-misses-a-cut-off-host.md)
+- [`"skip ahead"` replayed batches of a table that only some steps use](torch/skip-ahead-replays-a-rare-table.md)
+- [`"skip ahead"` replayed accumulated batches](torch/skip-ahead-replays-accumulated-batches.md)
+- [`"skip ahead"` replayed an epoch that followed a `break`](torch/skip-ahead-replays-after-a-break.md)
+- [`"skip ahead"` replayed the faster of two free-running ranks](torch/skip-ahead-replays-the-faster-rank.md)
+- [`"skip ahead"` replayed the next day's loader](torch/skip-ahead-replays-the-next-loader.md)
+- [`"skip ahead"` shut out the job whose save it had once begun from](torch/skip-ahead-shuts-out-the-job-it-began-from.md)
+- [An evaluation over the training loader used up the skip](torch/evaluation-uses-up-the-skip.md)
+- [A replica that outlived the saver had batches trained twice](torch/replica-that-outlives-the-saver.md)
+- [A table that the save lacked kept its position and its fence through a roll-back](torch/roll-back-leaves-a-gained-tables-position.md)
+- [`save` refused a loader that `prefetch` never read](torch/save-refuses-an-untouched-loader.md)
+- [`"skip ahead"` dropped a loop that the restart does not leave](torch/skip-ahead-drops-a-loop-that-was-no-break.md)
+- [`"skip ahead"` spared the old job on some tables](torch/skip-ahead-spares-a-survivor-on-some-tables.md)
+- [Under `Join`, the rank with less data skipped unseen batches](torch/skip-ahead-under-join.md)
 - [`steps_ahead` was counted before the old agent had delivered](torch/skip-ahead-overtakes-the-old-agent.md)
 - [The readers' token could not load a table's own rows](torch/reader-cannot-load-the-same-rows.md)
 - [`if rank == 0: save(...)` hung](torch/save-on-one-rank-hangs.md)

@@ -108,6 +108,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease. Replaced by the next.
 - [order-of-saves](order-of-saves.md): saves are ordered by epoch and step, and nobody owns a folder.
 - [intent-before-the-act](intent-before-the-act.md): a successor announces its first step, and a moved job its epoch, before they act.
+- [positions](positions.md): pushes carry the position, and a restart shuts out the old run.
 - [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and when not to read ahead.
 - [prefetch-is-told](prefetch-is-told.md): `after_stop`, copied batches and the saved position, with their costs.
 - [tentative-steps](tentative-steps.md): how `in_backward` keeps its overlap although no row changes before `step()`.

@@ -19,16 +19,22 @@ A restart becomes the run's next *attempt*, has the shards refuse the earlier on
 | The bytes | Changes since the connection's last push | A whole position in each frame is 25 to 45 bytes |
 
 **Measured.** On a connection a step's position adds at most 8 bytes, whatever the number of shards and rows (`a_position_costs_a_few_bytes_a_step_and_a_retry_has_its_own`). With 120 servers and 8 trainers at batch 512 that is under 0.25 bytes a sample.
-A round's log entry has it once. A program that never saves sends none. Speed was not measured.
+A round's log entry has it once. A program that never saves sends none, unless it has declared a job. Speed was not measured.
 
 **A wrong guess.** We first took a run that no table knew for one that had not stepped since its save. A program that saves, connects anew and trains on without a resume tells no position, and had 2,083 steps replayed. Such steps now go by the tables' own counts, with a margin for the longest stride.
 
 **A second reading** found three mistakes in the first version, and a tester found the first two as well. A roll-back took its attempt only from the restored tables, so a table that the run had gained since refused every push.
 A loop that was left after a resume inside it counted as a `break`. And a state that held both a loader and its `prefetch` lost the skip.
 
+**A tester** then found eight more. Three were regressions that dropped data, and had one cause: a loop that stopped early was guessed to be a `break` that the restart would repeat.
+It may instead have met an error, or have ended just after the save. So the position now has a hash of the first batch after that loop, and of the loader's state there.
+The restart passes over what the loop had, and looks at what comes next. If that is the marked batch, the loop goes on. A loop that begins with the same batch as the one before is a retry, and no `break`.
+Never dropping a loop was the other choice. It trains batches beyond the program's own limit, and replays any whole epoch between the save and the crash.
+
 ## The cost
 
 - A host that delivers after the restart has taken over loses its held gradients, and is told. The restart waits up to 3 s for the hosts of a synchronous job that still hold some.
+- A loop that is left by an error, after which the job goes on with another order of the same data, still looks like a `break`.
 - A stray launch that resumes with `"skip ahead"` and has an optimizer ends the live job, as a roll-back does.
 - The estimates remain as one fallback, the tables' counts plus a margin, where nothing can be fenced or nothing was told. [The guide](../../docs/guide/losing-hosts.md#restarting-all-ranks) lists those cases.
 - Two optimizers of different tables share a step unless a loop over `prefetch` has yielded in between. A program that skips by itself, and gives them a batch each in turn, must allow for that.

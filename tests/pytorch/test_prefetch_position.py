@@ -234,6 +234,9 @@ def no_earlier_loops():
     for it in list(_BY_LOADER.values()):
         it.is_beyond_loop = False
     ReadAhead.has_lost_track = False
+    yield
+    gc.collect()
+    ReadAhead.has_lost_track = False
 
 
 class Parsed(torch.utils.data.IterableDataset):
@@ -293,6 +296,23 @@ def test_a_loader_that_prefetch_cannot_be_reading_is_saved(model, tmp_path):
     for batches in [*range(9)], DataLoader(range(9)), Counting():
         next(loop := iter(prefetch(batches, model)))
         embank.torch.save(tmp_path, {"model": model, "loader": shuffled()})
+        assert numbers(loop)[0] == 1
+
+
+@pytest.mark.usefixtures("no_earlier_loops")
+def test_so_is_one_that_only_a_trainer_links_to_the_data_set(model, tmp_path):
+    class Trainer:
+        def __init__(self):
+            self.heldout = shuffled()
+
+        def records(self):
+            return range(9)
+
+    trainer, holder = Trainer(), Parsed(lambda: range(9))
+    holder.owner = {"heldout": trainer.heldout, "optimizer": embank.torch.Optimizer(model)}
+    for data_set in Parsed(trainer.records), holder:
+        next(loop := iter(prefetch(DataLoader(data_set), model)))
+        embank.torch.save(tmp_path, {"model": model, "heldout": trainer.heldout})
         assert numbers(loop)[0] == 1
 
 
@@ -359,6 +379,7 @@ def test_a_resumed_prefetch_passes_over_the_batches_that_the_rows_have_seen(
     assert numbers(epochs(batches, 2)) == numbers(epochs(plain, 2))[lost:]
 
 
+@pytest.mark.usefixtures("no_earlier_loops")
 def test_what_is_skipped_goes_by_the_batches_of_a_step_and_a_bare_loader_skips_nothing(model, tmp_path):
     optimizer, bare = embank.torch.Optimizer(model), Counting()
     state = {"model": model, "batches": prefetch(Counting(), model, batches_per_step=2), "bare": bare}

@@ -14,9 +14,10 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
-from counters import Counting, counters, counts, program
+from counters import IDS, Counting, counters, counts, program
 from ranks import on_ranks, spawn
 from torch import nn
+from torch.distributed.algorithms.join import Join
 
 import embank
 from embank.torch import Optimizer, prefetch, resume, save
@@ -332,6 +333,7 @@ def test_a_roll_back_allows_for_a_table_that_the_run_has_gained_since_that_save(
     job.train("a", "b", steps=20)
     resume(tmp_path, (job := start("a", "b")).state, tables="roll back", strict=False)
     job.train("a", "b")
+    assert resume(tmp_path, start("a", "b").state, tables="keep going", strict=False).steps_ahead == 1
     save(tmp_path, job.state)
     job.train("a", "b", steps=2)
     assert resume(tmp_path, start("a", "b").state, tables="skip ahead").steps_ahead == 2
@@ -378,3 +380,105 @@ def test_a_restart_that_has_taken_over_stays_in_its_run_wherever_it_saves(start,
         job.train("a", steps=2)
         save(tmp_path / name, job.state)
     assert resume(tmp_path / "first", start("a").state, tables="skip ahead").steps_ahead == 4
+
+
+class Trained:
+    """Its `train` goes through one loop, and leaves that after the batch `last`."""
+
+    def __init__(self, client, folder, depth=2):
+        self.model, self.day, self.folder = counting(client), Day(0), folder
+        self.optimizer = Optimizer(self.model, rows_state="keep")
+        self.batches = prefetch(self.day, self.model, depth=depth, after_stop="restart")
+        self.state = {"model": self.model, "batches": self.batches}
+
+    def train(self, last, saves_at=None, loop=None):
+        for ids in loop or self.batches:
+            self.optimizer.zero_grad()
+            (-self.model(ids).sum()).backward()
+            self.optimizer.step()
+            if int(ids) == saves_at:
+                save(self.folder, self.state, tables=False)
+            if int(ids) == last:
+                return
+
+    def go_to(self, day):
+        self.day.place = {"day": day, "at": 0}
+
+    def rest(self):
+        return [int(it) for it in self.batches]
+
+
+@pytest.mark.parametrize("depth", [0, 2])
+@pytest.mark.parametrize("why", ["an error that does not recur", "the end of a day that the save has passed"])
+def test_a_restart_drops_no_loop_for_one_that_was_left_by(client, tmp_path, depth, why):
+    job = Trained(client, tmp_path, depth)
+    job.train(10, saves_at=3 if "error" in why else 10, loop=(_alive := iter(job.batches)))
+    job.batches.load_state_dict(job.batches.state_dict()) if "error" in why else job.go_to(1)
+    job.train(last := 15 if "error" in why else DAY + 4)
+    resume(tmp_path, job.state, tables="skip ahead")
+    if "error" not in why:
+        job.go_to(1)
+    assert job.rest() == [*range(last + 1, (last // DAY + 1) * DAY)]
+
+
+def test_an_evaluation_over_the_training_data_leaves_the_skip_to_the_next_epoch(client, tmp_path):
+    save(tmp_path, (job := Trained(client, tmp_path)).state)
+    job.train(None), job.go_to(1), job.train(DAY + 4)
+    resume(tmp_path, job.state, tables="skip ahead")
+    assert not job.rest()
+    job.go_to(0), job.model.eval()
+    with torch.no_grad():
+        assert job.rest() == [*range(DAY)]
+    job.go_to(1), job.model.train()
+    assert job.rest() == [*range(DAY + 5, 2 * DAY)]
+
+
+@pytest.mark.parametrize("why", ["was frozen", "has the second optimizer"])
+def test_the_old_job_is_also_shut_out_of_a_table_that(client, start, tmp_path, why):
+    save(tmp_path, (old := start("a", "b")).state)
+    model = counters(client, "a", "b", frozen="b" if why == "was frozen" else ())
+    optimizers = [Optimizer(it) for it in model.values()] if why == "was frozen" else None
+    resume(tmp_path, {"model": model}, tables="skip ahead")
+    optimizers = optimizers or [Optimizer(it) for it in model.values()]
+    model.requires_grad_(True)["b"](IDS[:1]).sum().backward()
+    optimizers[1].step()
+    with pytest.raises(embank.UpdatesLost, match="10 updates were refused"):
+        old.train("b")
+
+
+def train_under_join(folder, table, rank):
+    job = Trained(table.client, folder)
+    parallel = nn.parallel.DistributedDataParallel(nn.Sequential(job.model, nn.Linear(1, 1)))
+    save(folder, job.state)
+    with Join([parallel, job.optimizer]):
+        for _, ids in zip(range([9, 4][rank]), job.batches, strict=False):
+            job.optimizer.zero_grad()
+            parallel(ids).sum().backward()
+            job.optimizer.step()
+    job.optimizer.drain()
+    return resume(folder, job.state, tables="skip ahead", skips=["batches"]).steps_ahead, job.rest()[0]
+
+
+def test_under_join_each_rank_skips_its_own_batches(client, tmp_path):
+    work = partial(train_under_join, tmp_path / "run")
+    assert on_ranks(2, work, counting(client).table, tmp_path) == [(9, 9), (9, 4)]
+
+
+@pytest.mark.parametrize("how", ["from its start", "after what was read ahead"])
+def test_nor_for_one_that_was_tried_again(client, tmp_path, how):
+    (job := Trained(client, tmp_path)).train(5, saves_at=3)
+    job.go_to(0) if how == "from its start" else None
+    job.train(1 if how == "from its start" else 12)
+    resume(tmp_path, job.state, tables="skip ahead")
+    assert job.rest() == [*range(8 if how == "from its start" else 13, DAY)]
+
+
+def test_a_colleague_that_never_saves_tells_the_position_too(start, tmp_path):
+    saver, survivor = hosts = [start("a", "b"), start("a", "b")]
+    for number, it in enumerate(hosts):
+        tables = [module.table for module in it.model.values()]
+        tables[0].client.job("j", tables, host=number, hosts=2, synchronous=False)
+    save(tmp_path, saver.state, tables=False)
+    for name in "ab" * 10:
+        survivor.train(name)
+    assert resume(tmp_path, start("a", "b").state, tables="keep going").steps_ahead == 20

@@ -52,14 +52,15 @@ impl Operator {
             .map(drop)
     }
 
-    /// Has every shard refuse the earlier attempts of a `run` in these `tables`.
-    pub fn supersede(&self, tables: &[TableId], run: RunId, attempt: Attempt) -> Result<()> {
+    /// Has every shard refuse the earlier attempts of a `run` in these `tables`. A roll-back also `forgets` their positions.
+    pub fn supersede(&self, tables: &[TableId], run: RunId, attempt: Attempt, forgets: bool) -> Result<()> {
         self.ask_all_shards(|cluster, shard| ServerCall::Supersede {
             cluster,
             shard,
             tables: tables.into(),
             run,
             attempt,
+            forgets,
         })
         .map(drop)
     }

@@ -245,9 +245,16 @@ impl Client {
         Ok(states.iter().map(|state| state.info.id.0).collect())
     }
 
-    fn supersede(&self, py: Python<'_>, tables: Vec<u32>, run: u64, attempt: u64) -> PyResult<()> {
+    fn supersede(
+        &self,
+        py: Python<'_>,
+        tables: Vec<u32>,
+        run: u64,
+        attempt: u64,
+        forgets: bool,
+    ) -> PyResult<()> {
         let tables = Vec::from_iter(tables.into_iter().map(embank_rows::TableId));
-        self.operate(py, |operator| operator.supersede(&tables, RunId(run), Attempt(attempt)))
+        self.operate(py, |operator| operator.supersede(&tables, RunId(run), Attempt(attempt), forgets))
     }
 
     fn announce_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {

@@ -291,7 +291,9 @@ impl Shard {
             }
             LogEntry::ForgetCandidates { table, before } => self.forget_candidates(*table, *before),
             LogEntry::Fence(fence) => self.fence(fence),
-            LogEntry::Supersede { tables, run, attempt } => self.supersede(tables, *run, *attempt),
+            LogEntry::Supersede { tables, run, attempt, forgets } => {
+                self.supersede(tables, *run, *attempt, *forgets)
+            }
             LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {}
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);

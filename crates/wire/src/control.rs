@@ -241,7 +241,14 @@ pub enum ServerCall {
     /// For the mark of each shard's log at a position, or else at its end: [`ServerAnswer::Marks`].
     Marks { cluster: ClusterId, shards: Vec<(ShardId, Option<LogIndex>)> },
     /// Has one shard refuse the earlier attempts of a `run` in these tables: [`ServerAnswer::Fenced`].
-    Supersede { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, run: RunId, attempt: Attempt },
+    Supersede {
+        cluster: ClusterId,
+        shard: ShardId,
+        tables: Vec<TableId>,
+        run: RunId,
+        attempt: Attempt,
+        forgets: bool,
+    },
     /// For [`ServerAnswer::Tables`], from any shard whose primary the server is.
     Tables { cluster: ClusterId },
     /// For the hosts that hold gradients of any of these `tables` for one shard: [`ServerAnswer::Holders`].

@@ -21,7 +21,7 @@ number! {
 }
 
 /// What a trainer has counted, such as steps and batches. None falls within an attempt, and only Python knows their meanings.
-pub type Counts = [u64; 6];
+pub type Counts = [u64; 7];
 
 /// Where a host is in a run. None of the gradients that it has pushed is from later than this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Position {
     pub run: RunId,
     /// Which of that run's restarts the host belongs to.
     pub attempt: Attempt,
-    /// Ranks that run freely have one each, as far as there are enough. All others share the first.
+    /// Ranks that may have different numbers of batches have one each, as far as there are enough. All others share the first.
     pub slot: u8,
     /// How far it has come.
     pub counts: Counts,
@@ -41,9 +41,9 @@ pub type Positions = Arc<[Position]>;
 
 impl Position {
     /// The most that one push has.
-    pub const MAX_IN_A_PUSH: usize = 4;
+    pub const MAX_IN_A_PUSH: usize = 32;
     /// The most that one takes in a frame or a log.
-    pub const MAX_BYTES: usize = 100;
+    pub const MAX_BYTES: usize = 112;
 
     /// Whether the two differ only in their counts.
     pub fn is_like(&self, other: &Self) -> bool {
@@ -55,11 +55,14 @@ impl Position {
         if ours.is_empty() || ours == theirs {
             return theirs.clone();
         }
-        let mut all = ours.to_vec();
-        for position in theirs.iter() {
-            match all.iter_mut().find(|it| it.is_like(position)) {
+        let mut all = Vec::<Self>::new();
+        let is_crowded = ours.len() + theirs.len() > Self::MAX_IN_A_PUSH;
+        for position in ours.iter().chain(&**theirs) {
+            // The first slot counts for every rank.
+            let position = Self { slot: if is_crowded { 0 } else { position.slot }, ..*position };
+            match all.iter_mut().find(|it| it.is_like(&position)) {
                 Some(own) => raise(&mut own.counts, &position.counts),
-                None => all.push(*position),
+                None => all.push(position),
             }
         }
         all.truncate(Self::MAX_IN_A_PUSH);
@@ -124,16 +127,20 @@ impl TrainingRuns {
         self.0.iter().find(|it| it.id == id)
     }
 
-    /// Notes that a push at this `position` has been applied.
+    /// Notes that a push at this `position` has been applied. That too supersedes the attempts before it.
     pub fn note(&mut self, position: &Position) {
         let run = self.latest(position.run);
+        run.attempt = run.attempt.max(position.attempt);
         run.is_unfenced |= position.attempt == Attempt(0);
         run.raise(position.slot.into(), &position.counts);
     }
 
-    /// Refuses the attempts before this one from now on.
-    pub fn supersede(&mut self, id: RunId, attempt: Attempt) {
+    /// Refuses the attempts before this one from now on. One that has rolled back `forgets` how far those had come.
+    pub fn supersede(&mut self, id: RunId, attempt: Attempt, forgets: bool) {
         let run = self.latest(id);
+        if forgets && run.attempt < attempt {
+            run.slots.clear();
+        }
         run.attempt = run.attempt.max(attempt);
     }
 

@@ -76,7 +76,7 @@ pub enum LogEntry {
     /// Closes the writers of all hosts of a round that was too large, or found no room. Each hears why, from whichever primary it asks.
     RefuseRound { writers: Vec<WriterId>, oversized: OversizedStep },
     /// A restart has taken over a run in these tables. No write is logged behind it until it is applied.
-    Supersede { tables: Vec<TableId>, run: RunId, attempt: Attempt },
+    Supersede { tables: Vec<TableId>, run: RunId, attempt: Attempt, forgets: bool },
     /// The oldest in a table of candidates count as never seen from here on.
     ForgetCandidates { table: TableId, before: Recency },
 }

@@ -39,10 +39,10 @@ impl Shard {
         Ok(())
     }
 
-    pub(crate) fn supersede(&mut self, tables: &[TableId], run: RunId, attempt: Attempt) {
+    pub(crate) fn supersede(&mut self, tables: &[TableId], run: RunId, attempt: Attempt, forgets: bool) {
         for id in tables {
             let Some(table) = self.tables.get_mut(id) else { continue };
-            table.push_stats.runs.supersede(run, attempt);
+            table.push_stats.runs.supersede(run, attempt, forgets);
         }
     }
 }

@@ -6,7 +6,7 @@ use super::*;
 
 fn part_at(logged: &Logged, writer: WriterId, (run, attempt, slot): (u64, u64, u8), steps: u64) -> Push {
     let position =
-        Position { run: RunId(run), attempt: Attempt(attempt), slot, counts: [steps, 0, 0, 0, 0, 0] };
+        Position { run: RunId(run), attempt: Attempt(attempt), slot, counts: [steps, 0, 0, 0, 0, 0, 0] };
     Push {
         positions: [position].into(),
         ..logged.part(writer, Some(1.0), vec![block(TABLE, 1, &[(7, 1.0)])])
@@ -41,7 +41,12 @@ fn only_the_earlier_attempts_of_that_run_are_refused() {
     let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
     let writer = logged.open();
     for attempt in [5, 3] {
-        logged.apply(LogEntry::Supersede { tables: vec![TABLE], run: RunId(1), attempt: Attempt(attempt) });
+        logged.apply(LogEntry::Supersede {
+            tables: vec![TABLE],
+            run: RunId(1),
+            attempt: Attempt(attempt),
+            forgets: false,
+        });
     }
     let check = |who| logged.shard.check_claims(&part_at(&logged, writer, who, 1), &PerTable::default());
     assert_eq!(

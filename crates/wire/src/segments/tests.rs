@@ -384,7 +384,7 @@ fn a_position_costs_a_few_bytes_a_step_and_a_retry_has_its_own() {
     for (number, step) in [1_000_000, 1_000_001, 1_000_002, 1_000_001].into_iter().enumerate() {
         let mut requests = step_on(4, step, 10, &tables);
         let plain = without.ask(&requests)[0];
-        let counts = [step, 500 * step, step, 0, 0, 0];
+        let counts = [step, 500 * step, step, 0, 0, 0, 0];
         let position = crate::Position { run: crate::RunId(!0), attempt: crate::Attempt(9), slot: 0, counts };
         for request in &mut requests {
             if let RequestBody::Push(push, _) = &mut request.body {

@@ -52,9 +52,16 @@ class Position:
     def differences(self, other: Position) -> set[Path]:
         return {path for path, _ in self._bytes.items() ^ other._bytes.items()}
 
+    def as_bytes(self) -> bytes:
+        return b"".join(self._bytes.values()) if self._state else b""
+
     @cached_property
     def _bytes(self) -> dict[Path, bytes]:
         return {path: _ByValue.dumps(it) for path, it in _entries(self._state)}
+
+
+def bytes_of(value: Any) -> bytes:
+    return _ByValue.dumps(value)
 
 
 def _entries(state: Any, path: Path = ()) -> Iterator[tuple[Path, Any]]:

@@ -12,6 +12,7 @@ from itertools import repeat
 from typing import Any, Generic, Literal, TypeVar
 from weakref import ref
 
+import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
@@ -20,7 +21,7 @@ from embank.torch.modules._calls import MAX_BATCHES_AHEAD, Group, Watch, announc
 from embank.torch.modules._guess import Guesser
 from embank.torch.modules._table_module import TableModule, job_of, table_modules
 from embank.torch.prefetching._batch_copy import copy_of
-from embank.torch.prefetching._position import Position
+from embank.torch.prefetching._position import Position, bytes_of
 from embank.torch.prefetching._read_ahead import (
     AfterStop,
     Held,
@@ -31,7 +32,7 @@ from embank.torch.prefetching._read_ahead import (
     may_be_ahead_unseen,
     state_dict_of,
 )
-from embank.torch.prefetching._tally import Loop, Program, Source
+from embank.torch.prefetching._tally import Loop, Program, Source, mark_of
 from embank.torch.tensors._lookup import Call
 
 T = TypeVar("T")
@@ -313,7 +314,7 @@ class _Prefetcher(Generic[T]):
         batches = map(next, repeat(begin()))
         if self._batches_ahead or held.batches or held.raised:
             return _Epoch(self, batches, loader, held, state_dict)
-        return _Counted(self, batches, loader)
+        return _Counted(self, batches, loader, state_dict)
 
     def _wanted_ahead(self) -> int:
         """How many batches to hold. Windows need all those of two windows, however many make a step."""
@@ -380,7 +381,14 @@ class _Prefetcher(Generic[T]):
 class _Counted(Generic[T]):
     """A loop that reads nothing ahead. It only skips what a crashed job has had, and counts its batches."""
 
-    def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
+    def __init__(
+        self,
+        prefetcher: _Prefetcher[T],
+        batches: Iterator[T],
+        loader: object,
+        state_dict: Callable[[], Any] | None,
+    ) -> None:
+        self._state_dict = state_dict
         self._prefetcher, self._batches, self._read_ahead = prefetcher, batches, ReadAhead.of(loader)
         continues = prefetcher._after_stop == "continue" or isinstance(loader, Iterator)
         banks = [bank for it in prefetcher._modules for bank in it._banks]
@@ -393,22 +401,38 @@ class _Counted(Generic[T]):
         return self
 
     def __next__(self) -> T:
-        if not self._has_begun:
-            self._has_begun = True
-            self._program.begin_loop(
-                self._loop, any(it._is_training_call() for it in self._prefetcher._modules)
-            )
+        if is_first := not self._has_begun:
+            self._has_begun, modules = True, self._prefetcher._modules
+            self._may_skip = torch.is_grad_enabled() or any(it.training for it in modules)
+            self._program.begin_loop(self._loop, any(it._is_training_call() for it in modules))
         try:
             batch = self._next()
         except StopIteration:
             self._loop.has_met_end = True
             raise
+        if is_first and self._may_skip and (self._program.tallies or self._state_dict):
+            self._loop.mark = self._mark(batch, self._read_ahead.yielded)
         self._loop.uncounted += 1
         return batch
 
     def _next(self) -> T:
-        self._read_ahead.source.skip.pass_over(self._batches, self._loop)
+        self._skip()
         return next(self._batches)
+
+    def _skip(self) -> None:
+        """An evaluation over the training data was not counted, and so leaves the skip to the next loop."""
+        if self._may_skip:
+            skip = self._read_ahead.source.skip
+            skip.pass_over(
+                self._batches, self._loop, self._mark, skip.loops and self._prefetcher._wanted_ahead()
+            )
+
+    def _mark(self, batch: T, position: Position | None = None) -> int:
+        position = position or self._position()
+        return mark_of(bytes_of(batch), position.as_bytes() if position else b"")
+
+    def _position(self) -> Position | None:
+        return Position(self._state_dict) if self._state_dict else None
 
 
 class _Epoch(_Counted[T]):
@@ -422,9 +446,9 @@ class _Epoch(_Counted[T]):
         held: Held,
         state_dict: Callable[[], Any] | None,
     ) -> None:
-        super().__init__(prefetcher, batches, loader)
+        super().__init__(prefetcher, batches, loader, state_dict)
         # What is known of a loader's sources goes with it, so the loop keeps it.
-        self.held, self._state_dict, self._loader = held, state_dict, loader
+        self.held, self._loader = held, loader
         # A list runs no code that could refill a batch, and a loop may change its batches for the next epoch.
         self._copies = prefetcher._copies and type(loader) not in (list, tuple)
         self._may_follow_loader = default_after_stop(loader) != "restart"
@@ -475,9 +499,6 @@ class _Epoch(_Counted[T]):
         self._in_use, self._batches, self._ending = iter(()), iter(()), None
         self.held, self._read_ahead, self._state_dict = Held(), ReadAhead(), None
 
-    def _position(self) -> Position | None:
-        return Position(self._state_dict) if self._state_dict else None
-
     def _take_after(self, before: Position | None) -> Position | None:
         """Takes a batch, and returns the loader's new position."""
         read_ahead = self._read_ahead
@@ -492,7 +513,7 @@ class _Epoch(_Counted[T]):
     def _take(self) -> None:
         outer = self._loader_at_its_end()
         try:
-            self._read_ahead.source.skip.pass_over(self._batches, self._loop)
+            self._skip()
             batch = copy_of(next(self._batches)) if self._copies else next(self._batches)
         except StopIteration as end:  # Its traceback would keep this loop alive after a `break`.
             return self.held.raised.append(StopIteration(*end.args))

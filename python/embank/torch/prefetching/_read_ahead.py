@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
-from types import FunctionType, ModuleType
+from types import FunctionType, MethodType, ModuleType
 from typing import Any, Literal
 from weakref import WeakSet, WeakValueDictionary, finalize
 
@@ -59,9 +59,12 @@ def _sources_of(loader: Any) -> set[int] | None:
     )
     seen, queue = {id(it): it for it in roots}, deque(roots)
     while queue and len(seen) < _MOST_PARTS:
-        new = {id(it): it for it in _parts_of(queue.popleft()) if id(it) not in seen}
-        seen |= new
-        queue += new.values()
+        parts = _parts_of(whole := queue.popleft())
+        if any(isinstance(it, torch.optim.Optimizer) for it in parts):  # A trainer has all loaders.
+            continue
+        seen |= (new := {id(it): it for it in parts if id(it) not in seen})
+        # So may the owner of a transform.
+        queue += () if isinstance(whole, MethodType) else new.values()
     return {key for key, it in seen.items() if hasattr(type(it), "state_dict")}
 
 

@@ -6,14 +6,17 @@ have heard of, less those, is what a restart has to pass over. See ``crates/wire
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterator, Sequence
+import zlib
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, ref
 
-from embank import Client
+from embank import Client, Job
 
 _RUNS_IN_A_PUSH = 4
+_HASH_BITS = 20
 
 
 class Counts(NamedTuple):
@@ -30,6 +33,8 @@ class Counts(NamedTuple):
     loops_at_break: int = 0
     batches_at_break: int = 0
     """These two are as of the end of the last loop that stopped before its loader did."""
+    mark: int = 0
+    """Tells the first batch after that. Its highest bits are ``loops_at_break``, so that it rises too."""
 
 
 @dataclass
@@ -46,19 +51,31 @@ class Skip:
     """Whether some of all these were of a later loader."""
     is_in_loop: bool = False
     """Whether the first of the ``loops`` has begun."""
+    mark: int = 0
+    """That of the batch after the ``loops``."""
 
     def __bool__(self) -> bool:
         return bool(self.batches or self.loops)
 
-    def pass_over(self, batches: Iterator[Any], loop: Loop) -> None:
-        """Raises ``StopIteration`` if that ends the loop."""
+    def pass_over(
+        self, batches: Iterator[Any], loop: Loop, mark_of: Callable[[Any], int], depth: int
+    ) -> None:
+        """Raises ``StopIteration`` if that ends the loop.
+
+        The old job may have left a loop for a reason that does not recur, such as an error, or just after its
+        save. Then the batch that it went on with comes next in this very loop, which therefore goes on.
+        The ``depth`` of batches that it had read ahead and dropped may lie in between.
+        """
         if self.loops:
             try:
                 while self.in_loops:
                     next(batches)
                     self.in_loops, self.is_in_loop = self.in_loops - 1, True
                 self.is_in_loop = True
-                raise StopIteration
+                marks = (mark_of(it) for it in islice(batches, depth + 1))
+                if not (self.batches and any(_is_same(it, self.mark) for it in marks)):
+                    raise StopIteration
+                self.loops, self.batches = 0, self.batches - 1
             except StopIteration:
                 loop.is_counted, self.loops = self.is_in_loop, self.loops - self.is_in_loop
                 self.is_in_loop, self.in_loops = False, self.in_loops if self.loops else 0
@@ -70,9 +87,8 @@ class Skip:
 
 
 class Claim(NamedTuple):
-    """What a restart needs to shut the old job out, once it has an optimizer."""
+    """The tables that a restart has yet to shut the old job out of."""
 
-    attempt: int
     names: list[str]
     slots: Sequence[Sequence[int]]
     """The counts that the resume has found."""
@@ -95,6 +111,8 @@ class Loop:
     """``None`` once it is over."""
     continues: bool
     """Whether the next loop goes on where this one stops."""
+    mark: int = 0
+    """That of its first batch."""
     uncounted: int = 0
     is_trained_on: bool = False
     is_counted: bool = False
@@ -114,6 +132,8 @@ class Tally:
     counts: Counts = field(default_factory=Counts)
     loops: int = 0
     """How many training loops have ended."""
+    left: Loop | None = None
+    """The last of those, if it has stopped early and no other has been counted since."""
     skip: Skip = field(default_factory=Skip)
     skip_key: str | None = None
     """What is left to skip if a later loader may have to, and where in the state it began."""
@@ -141,6 +161,11 @@ class Program:
 
     def over(self, names: Collection[str]) -> list[Tally]:
         return [it for it in self.tallies if not it.names.isdisjoint(names)]
+
+    def join(self, job: Job, names: Collection[str]) -> None:
+        """The hosts of a job that restart one by one are in one run, though only some may save."""
+        if not self.over(names):
+            self.tallies.append(Tally(job._native.ids()[0], set(names)))
 
     def begin_loop(self, loop: Loop, may_train: bool) -> None:
         """One that ``may_train`` takes over what the loops over earlier loaders have left to skip."""
@@ -193,8 +218,14 @@ class Program:
         last = tally.source and tally.source()
         is_beside = any(it.source is last and it.is_open() for it in self.loops)
         is_new = tally.source is not None and last is not loop.source and not is_beside
-        steps, rank_steps, batches, loaders, *rest = tally.counts
-        tally.counts = Counts(steps, rank_steps, batches + loop.uncounted, loaders + is_new, *rest)
+        steps, rank_steps, batches, loaders, loops, batches_at_break, mark = tally.counts
+        # A loop that begins with the same batch as the one that was left only tries that again.
+        if tally.left and not 0 < loop.mark >> _HASH_BITS == tally.left.mark >> _HASH_BITS:
+            loops, batches_at_break = min(tally.loops, 2 ** (64 - 2 * _HASH_BITS) - 1), batches
+            mark = loops << 2 * _HASH_BITS | loop.mark
+        tally.left = None
+        batches, tally.loops = batches + loop.uncounted, max(tally.loops, loops)
+        tally.counts = Counts(steps, rank_steps, batches, loaders + is_new, loops, batches_at_break, mark)
         tally.source, tally.in_step = ref(loop.source), None
 
     def _count_ended(self) -> None:
@@ -205,8 +236,9 @@ class Program:
                 if loop.uncounted:
                     self._count(tally, loop)
                 tally.loops += loop.has_met_end or not loop.continues
-                if not (loop.has_met_end or loop.continues):
-                    tally.counts = Counts(*tally.counts[:4], tally.loops, tally.counts.batches)
+                # If another loader has been counted since, the place of this break is no longer known.
+                is_last = tally.source and tally.source() is loop.source
+                tally.left = loop if is_last and not (loop.has_met_end or loop.continues) else None
 
 
 _PROGRAMS: WeakKeyDictionary[Client, Program] = WeakKeyDictionary()
@@ -216,6 +248,17 @@ _NOT_SKIPPED = (
     "train them again. A new loader takes over what is left to skip only if its loop begins with the model "
     "in train() mode and gradients enabled. Or give resume skips=[], and skip steps_ahead yourself."
 )
+
+
+def mark_of(batch: bytes, position: bytes) -> int:
+    """A hash of each. A batch may have random parts and so may a loader's state, so either is enough."""
+    own, of_loader = (zlib.crc32(it) % (2**_HASH_BITS - 1) + 1 if it else 0 for it in (batch, position))
+    return own << _HASH_BITS | of_loader
+
+
+def _is_same(mark: int, other: int) -> bool:
+    halves = ([it >> shift & 2**_HASH_BITS - 1 for it in (mark, other)] for shift in (0, _HASH_BITS))
+    return any(own and own == others for own, others in halves)
 
 
 def highest(all_counts: Sequence[Sequence[int]]) -> Counts:

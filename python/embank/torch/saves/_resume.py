@@ -324,7 +324,8 @@ class _Resuming:
                 self.client, self.names, bool(roll_back.names), self._notes.elsewhere
             )
         )
-        self.restart.roll_back(self._banks(), self._ownership().trainable)
+        gained = self._ownership().trainable.difference(self._notes.moments, roll_back.names)
+        self.restart.roll_back(self._banks(), gained if self._notes.moments else ())
         self._finish()
 
     def keep_going(self, *, skips: bool) -> int:
@@ -352,10 +353,10 @@ class _Resuming:
         margin = MARGIN * stride if skips and counted else 0
         with between_jobs(banks := self._banks()):
             go_on_from(banks, self._reference, self._url, self._notes, ownership, self._ranks)
-            names = (own | ownership.trainable).intersection(
-                on_any_rank((n for it in banks for n in it.names), self._ranks)
-            )
-            restart.go_on(banks, names, max(counted, default=0) + self._old_gaps(), margin, skips=skips)
+            names = set(on_any_rank((name for it in banks for name in it.names), self._ranks))
+            takes = (names if self._trains is None else own) if skips else ()
+            steps = max(counted, default=0) + self._old_gaps()
+            restart.go_on(banks, names & (own | ownership.trainable), takes, steps, margin)
             ahead = max(self._ranks.gather(restart.steps_ahead))
             for bank in banks:
                 bank.first_step += ahead if skips else 0

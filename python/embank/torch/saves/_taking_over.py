@@ -45,8 +45,8 @@ class Found(NamedTuple):
     slots: Sequence[Sequence[int]] = ()
 
 
-def slot_of(ranks: Ranks, is_synchronous: bool) -> int:
-    return 0 if is_synchronous else 1 + ranks.rank % _SLOTS
+def slot_of(ranks: Ranks, are_batches_equal: bool) -> int:
+    return 0 if are_batches_equal else 1 + ranks.rank % _SLOTS
 
 
 def record_position(
@@ -61,6 +61,9 @@ def record_position(
     for source in loaders.values():
         source.is_saved = True
     program.count_batches(is_step=False)
+    declared = [job for it in banks if not it.membership and (job := it.tables[0].job)]
+    if is_unfenced := bool(declared):
+        program.join(declared[0], names)
     known, new = program.over(names), uuid.uuid4().int >> 64
     if known and known[-1].guest_at not in (None, place_of(url)):
         known[-1].run, known[-1].attempt, known[-1].claim = ranks.from_first(new), 1, None
@@ -73,7 +76,6 @@ def record_position(
     tally.source = tally.source or next(map(ref, sources or loaders.values()), None)
     trainers = [it.trainer for it in banks if it.trainer]
     is_free = any(not it.is_synchronous for it in trainers)
-    is_unfenced = any(it.tables[0].job and not it.membership for it in banks)
     # A host that has joined late has not counted the steps since its resume.
     joined = ranks.on_first(lambda: _find(client, run, names).slots if is_unfenced else ())
     skips = {key: it.skip for key, it in loaders.items() if it.skip}
@@ -85,7 +87,7 @@ def record_position(
         tally.counts = highest([*joined, *(it["counts"] for it in everyone)])
         tally.loops = max(it["loops"] for it in everyone)
         everyone = [it | {"counts": tuple(tally.counts), "loops": tally.loops} for it in everyone]
-    return {"run": run, "is_told": bool(trainers) and not is_unfenced, "ranks": everyone}
+    return {"run": run, "is_told": bool(trainers) and not is_unfenced, "is_free": is_free, "ranks": everyone}
 
 
 class Restart:
@@ -98,12 +100,14 @@ class Restart:
         run = int(saved["token"][:16], 16) if "token" in saved else uuid.uuid4().int >> 64
         position = saved.get("position") or {"run": ranks.from_first(run), "is_told": False, "ranks": [start]}
         self.run, self.is_told, self._ranks = position["run"], position["is_told"], ranks
+        self._is_free = position.get("is_free", False)
         self._is_same_size = len(position["ranks"]) == ranks.size
         slowest = min(position["ranks"], key=lambda it: it["counts"])
         self._own = position["ranks"][ranks.rank] if self._is_same_size else slowest
         self._saved_ranks: int = saved.get("ranks", ranks.size)
         self._then = self._now = Counts(*self._own["counts"])
-        self._attempt, self._url, self._is_guest = 1, url, False
+        self._attempt: int = 1
+        self._url, self._is_guest = url, False
         self._claim: Claim | None = None
         self.steps_taken = 0
         """Those of ``steps_ahead`` that are known to have been taken."""
@@ -127,41 +131,42 @@ class Restart:
                 if self.run in runs and table.stats().updates_pending:
                     table._open().deliver()
 
-    def roll_back(self, banks: Sequence[Bank], trainable: Collection[str]) -> None:
-        """A table that has not been restored may know of later positions, and the job must pass those."""
-        found = self._ranks.on_first(lambda: _find(banks[0].client, self.run, trainable))
-        self._attempt, self._then = self._latest_attempt(banks), self._highest(found)
-        self._now = self._then
-        self._own = self._own | {"loops": max(self._own["loops"], self._then.loops_at_break)}
+    def roll_back(self, banks: Sequence[Bank], gained: Collection[str]) -> None:
+        """The tables that the job has ``gained`` since the save stay, but forget its later steps."""
+        native, attempt = banks[0].client._connect, self._next_attempt(banks)
+        if gained:
+            ids = self._ranks.on_first(lambda: native().table_ids([*gained]))
+            self._ranks.on_first(lambda: native().supersede(ids, self.run, attempt, True))
+            self._attempt = attempt
 
-    def _latest_attempt(self, banks: Sequence[Bank]) -> int:
-        """In any table, since a frozen one may be trained later."""
-        names = on_any_rank((name for it in banks for name in it.names), self._ranks)
-        return self._ranks.on_first(lambda: _find(banks[0].client, self.run, names).attempt) or 1
-
-    def _highest(self, found: Found) -> Counts:
-        own = (0, slot_of(self._ranks, False)) if self._is_same_size else range(len(found.slots))
-        return highest([self._then, *(it for slot, it in enumerate(found.slots) if slot in own)])
+    def _next_attempt(self, banks: Sequence[Bank]) -> int:
+        """Joins the latest in any table, since a frozen one may be trained later, and returns the next."""
+        names, ranks = on_any_rank((name for it in banks for name in it.names), self._ranks), self._ranks
+        self._attempt = ranks.on_first(lambda: _find(banks[0].client, self.run, names).attempt) or 1
+        low: int = ranks.from_first(uuid.uuid4().int % 2**_RANDOM_BITS)
+        return (self._attempt >> _RANDOM_BITS) + 1 << _RANDOM_BITS | low
 
     def go_on(
-        self, banks: Sequence[Bank], own: Collection[str], counted: int, margin: int, *, skips: bool
+        self, banks: Sequence[Bank], own: Collection[str], takes: Collection[str], counted: int, margin: int
     ) -> None:
-        """The ``own`` tables have ``counted`` so many steps since the save, and may lack a ``margin``."""
-        client, ranks = banks[0].client, self._ranks
-        unfrozen = [it for it in banks if it.weight().requires_grad]
-        trained = on_any_rank((n for it in unfrozen if it.trainer for n in it.names if n in own), ranks)
+        """The ``own`` tables have ``counted`` so many steps since the save, and may lack a ``margin``.
 
-        self._attempt = self._latest_attempt(banks)
-        attempt = (self._attempt >> _RANDOM_BITS) + 1 << _RANDOM_BITS | uuid.uuid4().int % 2**_RANDOM_BITS
-        attempt = ranks.from_first(attempt)
-        if skips and trained:
+        The restart ``takes`` some from the old job, each as soon as an optimizer may train it.
+        """
+        client, ranks, attempt = banks[0].client, self._ranks, self._next_attempt(banks)
+        ready = (name for it in banks if it.trainer and it.weight().requires_grad for name in it.names)
+        if trained := [it for it in on_any_rank(ready, ranks) if it in takes]:
             ranks.on_first(lambda: _shut_out(client, self.run, attempt, trained))
-            self._attempt = attempt
-        found = ranks.on_first(lambda: _find(client, self.run, own))
-        self._is_guest = not (skips and trained)
-        if skips and not trained:
-            self._claim = Claim(attempt, sorted(own), found.slots)
-        now = self._highest(found)
+        later = sorted(set(takes).difference(trained))
+        slots, found = ranks.on_first(
+            lambda: (_find(client, self.run, later).slots, _find(client, self.run, own))
+        )
+        self._attempt, self._is_guest = attempt if takes else self._attempt, not trained
+        self._claim = Claim(later, slots) if later else None
+        mine = (0, slot_of(ranks, False)) if self._is_same_size else range(len(found.slots))
+        now = highest([self._then, *(it for slot, it in enumerate(found.slots) if slot in mine)])
+        if not self._is_free:  # Under `Join` its ranks have had different batches, but in the same steps.
+            now = Counts(*highest([now, *found.slots])[:2], *now[2:])
         self.steps_taken = ahead = now.steps - self._then.steps
         if is_unknown := self.is_told and not found.slots:  # Whoever has trained since had not resumed.
             margin = margin and MARGIN * _LONGEST_STRIDE
@@ -192,11 +197,8 @@ class Restart:
         # Fewer ranks take more steps over the same data. More ranks may have smaller batches.
         scale = max(1, (now.rank_steps - then.rank_steps) / (steps * size)) if steps else 1
         for loop in (it for it in program.loops if not it.names.isdisjoint(names)):
-            loop.uncounted, loop.is_counted, loop.is_trained_on = (
-                0,
-                False,
-                False,
-            )  # To leave it now is no break.
+            loop.uncounted, loop.is_counted = 0, False  # To leave it now is no break.
+            loop.is_trained_on = False
         loaders = loaders_in(state, self._own["skips"]).items()
         for key, source in sorted(loaders, key=lambda it: it[0] in per_step):  # Two keys may have one loader.
             skip = source.skip = _scaled(Skip(**self._own["skips"].get(key, {})), self._saved_ranks / size)
@@ -222,26 +224,27 @@ class Restart:
         if now.loops_at_break > max(then.loops_at_break, self._own["loops"]):
             skip.loops, since = now.loops_at_break - self._own["loops"], max(now.batches_at_break, since)
             skip.in_loops += skip.batches + math.ceil((since - then.batches) * scale)
-            skip.batches = 0
+            skip.batches, skip.mark = 0, now.mark
         skip.batches += math.ceil((now.batches - since) * scale)
         skip.may_move |= now.loaders > then.loaders
 
 
-def take_over(client: Client, names: Collection[str], *, shuts_out: bool) -> None:
-    """For a new optimizer of these tables. It shuts the old job out, if the resume has left that to it."""
+def take_over(client: Client, names: Collection[str], *, may_raise: bool = True) -> None:
+    """Shuts the old job out of these tables, if the resume could not know yet that they would be trained."""
     for tally in Program.of(client).over(names):
-        tally.in_step = None
-        if shuts_out and tally.claim and (trained := [it for it in tally.claim.names if it in names]):
-            attempt, own, slots = tally.claim
-            if (found := _find(client, tally.run, own)).slots == slots and not found.is_unfenced:
-                _shut_out(client, tally.run, attempt, trained)
-                found, tally.attempt = _find(client, tally.run, own), attempt
-            if found.slots != slots and not found.is_unfenced:
-                raise Conflict(
-                    "the job that saved has trained on since this program resumed, so steps_ahead is too "
-                    "low. Resume again, after making the optimizer."
-                )
-            tally.claim = tally.guest_at = None
+        if tally.claim and (trained := [it for it in tally.claim.names if it in names]):
+            (pending, slots), rest = tally.claim, [it for it in tally.claim.names if it not in names]
+            for is_fenced in False, True:
+                found = _find(client, tally.run, pending)
+                if may_raise and found.slots != slots and not found.is_unfenced:
+                    raise Conflict(
+                        "the job that saved has trained on since this program resumed, so steps_ahead is too "
+                        "low. Resume again, after making the optimizer and unfreezing its tables."
+                    )
+                if not is_fenced:
+                    _shut_out(client, tally.run, tally.attempt, trained)
+            tally.claim = Claim(rest, _find(client, tally.run, rest).slots) if rest else None
+            tally.guest_at = None
 
 
 def _find(client: Client, run: int, names: Collection[str]) -> Found:
@@ -254,7 +257,7 @@ def _shut_out(client: Client, run: int, attempt: int, names: Collection[str]) ->
     ids, deadline = (native := client._connect()).table_ids([*names]), time.monotonic() + _PATIENCE_S
     while any(not is_dead for *_, is_dead in native.gradient_holders(ids)) and time.monotonic() < deadline:
         time.sleep(0.05)
-    native.supersede(ids, run, attempt)
+    native.supersede(ids, run, attempt, False)
 
 
 def _scaled(skip: Skip, scale: float) -> Skip:

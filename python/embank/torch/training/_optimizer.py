@@ -19,6 +19,7 @@ from embank.torch.modules._converted import refuse_dead_copies
 from embank.torch.modules._guess import FetchTogether
 from embank.torch.modules._paddings import declare_paddings
 from embank.torch.modules._table_module import table_modules
+from embank.torch.prefetching._tally import Program
 from embank.torch.ranks._exchange import Exchange
 from embank.torch.ranks._job import Membership, WindowSettings, end_earlier_jobs, label_of
 from embank.torch.ranks._join import EmptySteps
@@ -185,7 +186,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership: Membership | None = None
         self._trainer.is_synchronous = synchronous
         unfrozen = {name for it in self._banks if it.weight().requires_grad for name in it.names}
-        take_over(self._pusher.client, unfrozen, shuts_out=members is None)
+        take_over(self._pusher.client, unfrozen if members is None else ())
+        for tally in Program.of(self._pusher.client).over(unfrozen):
+            tally.in_step = None  # It shares no step with an earlier stage.
         end_jobs_with_members(self.tables)
         if members is not None:
             self._follow_members(members, model, host_timeout)
@@ -509,6 +512,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         banks = [it.bank for it in pending if it is not it.bank.due and it.has_rows]
         self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
         if self._frozen and not self._frozen.isdisjoint(it.bank for it in pending):
+            thawed = {name for it in self._frozen if it.weight().requires_grad for name in it.names}
+            take_over(self._pusher.client, thawed, may_raise=self._ranks.size == 1)  # Others may have pushed.
             self._declare_paddings()
         objects = bool(self._early and self._trainer.may_object and self._early.finds_nan())
         self._pusher.push(pending, present, self._rates(), objects, is_tentative)

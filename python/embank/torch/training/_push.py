@@ -257,8 +257,10 @@ class Pusher:
     def count_step(self) -> None:
         """Call it before the step is handed over, and also for one that fails or is left out."""
         trainer, client, program = self._trainer, self.client, Program.of(self.client)
-        is_unfenced = bool(program.tallies and not trainer.membership and self.job_on(client))
-        seat = slot_of(trainer.ranks, trainer.is_synchronous), is_unfenced
+        job = None if trainer.membership else self.job_on(client)
+        if is_unfenced := job is not None:
+            program.join(job, self.names)
+        seat = slot_of(trainer.ranks, trainer.is_synchronous and not trainer.is_in_join()), is_unfenced
         for _ in range(1 + trainer.skipped_steps):
             program.count_step(self.names, trainer.ranks.size, seat)
             count_step(client)

@@ -89,8 +89,8 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             }
             ServerCall::Draw { cluster, history, tables } => draw(server, cluster, history, tables).await,
             ServerCall::Marks { cluster, shards } => Ok(marks(server, cluster, shards).await),
-            ServerCall::Supersede { cluster, shard, tables, run, attempt } => {
-                log(server, cluster, shard, LogEntry::Supersede { tables, run, attempt }).await
+            ServerCall::Supersede { cluster, shard, tables, run, attempt, forgets } => {
+                log(server, cluster, shard, LogEntry::Supersede { tables, run, attempt, forgets }).await
             }
             ServerCall::Run { cluster, shard, tables, run: id } => {
                 run(server, cluster, shard, &tables, id).await
