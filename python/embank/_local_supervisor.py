@@ -15,7 +15,6 @@ This file runs as a script, and imports only the standard library.
 """
 
 import os
-import select
 import selectors
 import shutil
 import signal
@@ -37,7 +36,7 @@ class Supervisor:
 
     def __init__(self, listener: socket.socket, folder: str, shards: str) -> None:
         self.clients: dict[socket.socket, list[int]] = {}
-        """Each with a file for each of its agents, which can be read once that has ended."""
+        """Each with the process ids of its agents."""
         self._orphans: list[int] = []
         """Those of the clients that have died."""
         self.departed: list[socket.socket] = []
@@ -57,11 +56,9 @@ class Supervisor:
 
     def stop_cluster(self) -> None:
         deadline = time.monotonic() + _SECONDS_FOR_AGENTS
-        while self._orphans:
-            agent = self._orphans.pop()
-            if self._cluster and self._cluster.poll() is None:
-                select.select([agent], [], [], max(deadline - time.monotonic(), 0))
-            os.close(agent)
+        while self._cluster and any(map(_is_delivering, self._orphans)) and time.monotonic() < deadline:
+            time.sleep(_SECONDS_BETWEEN_OWNER_CHECKS / 10)
+        self._orphans.clear()
         if self._cluster:
             with suppress(KeyError):
                 self._selector.unregister(cast(IO[bytes], self._cluster.stdout))
@@ -86,11 +83,9 @@ class Supervisor:
             said = client.recv(1 << 16)
         for word in said.split():
             if word == b"bye":
-                while self.clients[client]:
-                    os.close(self.clients[client].pop())
+                self.clients[client].clear()
             else:
-                with suppress(ProcessLookupError):
-                    self.clients[client].append(os.pidfd_open(int(word)))
+                self.clients[client].append(int(word))
         if not said:
             self._depart(client)
 
@@ -150,6 +145,13 @@ def main(owner: str, shards: str, when_idle: str, folder: str | None = None) -> 
             shutil.rmtree(temporary)
         # While it still listens, since a client that is refused puts a new socket at this path.
         os.unlink(listener.getsockname())
+
+
+def _is_delivering(agent: int) -> bool:
+    """A process that has ended has no command line, even if nobody has reaped it. Agents need Linux."""
+    with suppress(OSError), open(f"/proc/{agent}/cmdline", "rb") as command:
+        return b"embank" in command.read()
+    return False
 
 
 def _is_alive(pid: int) -> bool:

@@ -53,23 +53,35 @@ def test_an_unusable_file_holds_up_no_other(tmp_path: Path, file: str, text: str
 
 @pytest.mark.parametrize(
     ("workers", "readers"),
-    [(NEW, f"{READERS}\n{WORKERS}"), (READERS, WORKERS), ("", WORKERS)],
-    ids=["moved", "swapped", "the only one"],
+    [(NEW, f"{READERS}\n{WORKERS}"), (READERS, WORKERS), ("", WORKERS), (None, WORKERS)],
+    ids=["moved", "swapped", "the only one", "out of a deleted file"],
 )
-def test_a_token_that_goes_to_the_readers_stops_writing(tmp_path: Path, workers: str, readers: str) -> None:
+def test_a_token_that_goes_to_the_readers_stops_writing(
+    tmp_path: Path, workers: str | None, readers: str
+) -> None:
     def ended() -> bool:
         return all("good for less" in it.log.read_text() for it in shared.servers)
 
     with with_plain_tokens(tmp_path) as shared:
         client = shared.connect(WORKERS, timeout=5)
         (table := client.table("ads", 1)).overwrite(IDS, np.ones((len(IDS), 1), np.float32))
-        replace_file(shared.files["WORKER_TOKEN_FILE"], workers)
+        if workers is None:
+            shared.files["WORKER_TOKEN_FILE"].unlink()
+        else:
+            replace_file(shared.files["WORKER_TOKEN_FILE"], workers)
         replace_file(shared.files["READER_TOKEN_FILE"], readers)
         wait_until(ended, "the servers end its connections")
         with pytest.raises(embank.Error), client:
             table.overwrite(IDS, np.zeros((len(IDS), 1), np.float32))
         with shared.connect(WORKERS) as reader:
             assert (reader.table("ads").read(IDS)[0] == 1).all()
+
+
+def test_the_only_readers_token_can_replace_a_leaked_workers_token(tmp_path: Path) -> None:
+    with with_plain_tokens(tmp_path) as shared:
+        replace_file(shared.files["READER_TOKEN_FILE"], "")
+        replace_file(shared.files["WORKER_TOKEN_FILE"], READERS)
+        wait_until(lambda: "token is wrong" in refusal(shared, WORKERS), "the leaked token is refused")
 
 
 def test_a_token_expires_on_servers_that_hear_no_coordinator(tmp_path: Path) -> None:

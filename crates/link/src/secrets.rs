@@ -183,23 +183,29 @@ impl Source {
             Some((certificate, address)) => tls::check_name(certificate, address),
             None => Ok(()),
         };
+        let is_outdated = |file: &Option<PathBuf>| {
+            file.as_ref()
+                .is_some_and(|it| !it.is_file() || read_tokens(file.clone(), &mut Vec::new()).is_err())
+        };
         let read_each = |check_tokens: fn(&Secrets) -> Result<(), Error>| {
             let (mut secrets, mut troubles) = (Secrets::clone(&self.secrets()), Vec::new());
-            let mut has_old_workers = false;
             for part in PARTS {
                 // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
                 let next = secrets.clone().with_part(part, &self.args, Path::is_file);
                 match next.and_then(|it| check_name(&it).and(check_tokens(&it)).map(|()| it)) {
                     Ok(next) => secrets = next,
-                    Err(why) => {
-                        has_old_workers |= matches!(part, Part::WorkersTokens);
-                        troubles.push(why.to_string());
-                    }
+                    Err(why) => troubles.push(why.to_string()),
                 }
             }
-            // What a sound file says of a token outranks what an emptied one used to say.
-            let Secrets { workers, readers, .. } = &mut secrets;
-            workers.retain(|it| !(has_old_workers && readers.iter().any(|reader| reader.0 == it.0)));
+            // What a sound file says of a token outranks what an emptied or deleted one used to say.
+            let Secrets { own, workers, readers, .. } = &mut secrets;
+            let is_among = |all: &[Secret], token: &Secret| all.iter().any(|it| it.0 == token.0);
+            if is_outdated(&self.args.worker_token_file) {
+                workers.retain(|it| !is_among(own, it) && !is_among(readers, it));
+            }
+            if is_outdated(&self.args.reader_token_file) {
+                readers.retain(|it| !is_among(own, it) && !is_among(workers, it));
+            }
             (secrets, troubles)
         };
         // Tokens that have changed places clash until both files are read.

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_unusable_file_holds_up_no_other` in `tests/cluster/test_ended_tokens.py`.
 
-**What its tester found.** When the only workers' token was moved to the readers' file, the emptied file kept it, and the clash held up the readers' file too. A token that an unusable workers' file only used to have now yields to the readers' file. The case `the only one` of `test_a_token_that_goes_to_the_readers_stops_writing` shows it.
+**What its tester found.** When the only workers' token was moved to the readers' file, the emptied file kept it, and the clash held up the readers' file too. A token that an unusable workers' file only used to have now yields to the readers' file. The case `the only one` of `test_a_token_that_goes_to_the_readers_stops_writing` shows it. The next tester did the same with a deleted file, and in the other direction, so the rule now covers both files in both states.
