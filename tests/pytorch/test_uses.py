@@ -27,7 +27,7 @@ class Converted(nn.Module):
         super().__init__()
         self.one = nn.Embedding(rows, 2, padding_idx=pads_one)
         self.bag = nn.EmbeddingBag(buckets, 2, mode=mode, padding_idx=padding, device="meta")
-        self.top, self.kept = nn.Linear(4, 1), [self.one.weight]
+        self.top, self.kept = nn.Linear(4, 1), [self.one.weight, self.bag.weight]
         if client:
             convert(self, client, if_exists="keep")
 
@@ -230,7 +230,8 @@ def test_a_small_weight_is_that_of_the_scorers_present_version(client, tmp_path)
         model.one.table.overwrite([2], torch.ones(1, 2))
         publish(tmp_path, model, dtype="f32")
         loaded.refresh()
-    assert scorer.bag.weight.shape == model.bag.weight.shape
+    for weight in scorer.bag.weight, scorer.kept[1]:
+        assert (weight.shape, weight.size(1), weight.device.type) == (model.bag.weight.shape, 2, "cpu")
     for use in uses:
         with pytest.raises(WeightError, match="has no weight"):
             use(scorer.bag.weight)

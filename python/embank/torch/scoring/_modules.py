@@ -17,10 +17,13 @@ from embank.torch._errors import WeightError
 from embank.torch.modules._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch.modules._modules import Embedding, EmbeddingBag
 from embank.torch.modules._uses import Use, use_of
+from embank.torch.tensors._bank import UNBOUNDED
 from embank.torch.tensors._pooling import pool
 
 RowsOf = Callable[[str, int, Tensor], Tensor]
 """Takes a table's name and width, and ids of any shape. Gives their rows, in float32."""
+
+_NEED_NO_ROWS = "shape", "size", "dim", "ndim", "numel", "dtype", "device", "is_cuda", "requires_grad"
 
 
 @dataclass(frozen=True)
@@ -140,8 +143,6 @@ class _Weight:
 
     def __init__(self, module: Served) -> None:
         self._module, self.dtype, self.device = module, module._like.dtype, module._like.device
-        if module.num_embeddings is not None:
-            self.shape = torch.Size([module.num_embeddings, module.table.dim])
 
     def _rows(self) -> Tensor:
         if self._module.weight_of is None:
@@ -156,7 +157,10 @@ class _Weight:
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
             raise AttributeError(name)
-        return getattr(self._rows(), name)
+        if name not in _NEED_NO_ROWS:
+            return getattr(self._rows(), name)
+        shape = self._module.num_embeddings or UNBOUNDED, self._module.table.dim
+        return getattr(torch.empty((), dtype=self.dtype, device=self.device).expand(shape), name)
 
     def _call(self, method: str, *args: Any) -> Any:
         return self.__torch_function__(getattr(Tensor, method), (), (self, *args))
@@ -172,6 +176,9 @@ class _KeptWeight(nn.Parameter):
     """A module's former parameter, which the model may have kept in a list. In training that follows too."""
 
     served: Served
+
+    def __getattribute__(self, name: str) -> Any:
+        return getattr(self.served.weight, name) if name in _NEED_NO_ROWS else super().__getattribute__(name)
 
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), options: Any = None) -> Any:
