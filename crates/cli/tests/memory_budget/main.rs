@@ -238,9 +238,10 @@ async fn connections_are_bounded_and_those_that_end_make_room() {
             break;
         }
         links.push(link);
-        assert!(links.len() < 3000, "no connection is ever refused");
+        assert!(links.len() <= 16_384, "no connection is ever refused");
     }
-    assert!(links.len() > 2000);
+    // Each thread of a thousand workers. The limit on open files may come before the bound.
+    assert!(links.len() > 4000, "{} connections", links.len());
     links.truncate(1000);
     sleep(A_WHILE).await;
     assert_unharmed(&cluster, &table, writer).await;
