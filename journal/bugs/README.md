@@ -677,6 +677,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Failover, moves and local clusters
 
+- [Three ways in which a full holder stayed for good, and one in which a slow one went](cluster/full-holders-that-stayed-for-good.md)
 - [A slow or full holder was dropped before it was replaced](cluster/slow-holder-was-dropped-before-it-was-replaced.md)
 - [The status counted a copy that had not been read](cluster/status-counted-an-unread-copy.md)
 - [Large rounds made each primary in turn pass for slow](cluster/large-rounds-passed-for-slowness.md)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 from collections.abc import Iterator
+import time
 from pathlib import Path
 
 import numpy as np
@@ -99,3 +100,25 @@ def test_an_import_stops_before_it_fills_the_archive(cluster: Cluster) -> None:
         with pytest.raises(embank.Full, match="disk"):
             client.import_table("large", np.ones((170_000, DIM), np.float32), optimizer=SGD)
     assert "the disk is full" not in cluster.servers[-1].log.read_text()
+
+
+def test_a_copy_whose_log_outgrows_the_disk_is_not_begun_again_and_again(tmp_path: Path) -> None:
+    flags = ["--copy-rate", "500KB", "--disk-reserve", "128MiB"]
+    with Cluster(tmp_path, servers=2, shards=1, server_flags=flags) as cluster, connect(cluster) as client:
+        ones = np.ones((8000, 256), np.float32)
+        client.import_table("rows", ones, optimizer=SGD)
+        table, third = client.table("rows"), cluster.new_server()
+        third.data.mkdir()
+        mount = 'mount -t tmpfs -o size=200m small "$0" && exec "$@"'
+        third.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(third.data)]
+        cluster.id_of(third.start())
+        files = Path(f"/proc/{third.pid}/root{third.data}/shard-0")
+        cluster.run("tolerate", 2, "--no-wait")
+        copies, had_files, end = 0, False, time.monotonic() + 60
+        while time.monotonic() < end and client.status()["tolerates_now"] < 2:
+            table.update(np.arange(2000), ones[:2000])
+            table.flush()
+            has_files = files.exists()
+            copies, had_files = copies + (has_files and not had_files), has_files
+            assert copies <= 3
+            time.sleep(0.03)

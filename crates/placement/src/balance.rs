@@ -201,10 +201,16 @@ fn give_up_thirds(map: &mut ClusterMap, monitor: &Monitor) {
         return;
     }
     let mut load = Load::of(map);
-    for (shard, pair) in Vec::from_iter(stable_shards(map, monitor).filter(|(_, pair)| pair.third.is_some()))
-    {
+    // This is a remedy for a full disk, so that does not hold it up, and nor does the relief of that disk.
+    let is_due = |(shard, placement): (ShardId, &Placement)| {
+        let pair = placement.active.filter(|it| placement.fully_replicated && it.third.is_some())?;
+        let is_free = placement.learner.is_none() || pair.members().any(|it| monitor.stays_full(it));
+        (is_free && pair.members().all(|it| can_serve(monitor, it, shard, pair))).then_some((shard, pair))
+    };
+    for (shard, pair) in Vec::from_iter(map.placements().filter_map(is_due)) {
         let burden = |&it: &Member| {
-            (map.servers[&it.server].drained, monitor.is_slow(it), load.with_one_less(monitor, it))
+            let is_drained = map.servers[&it.server].drained;
+            (is_drained, monitor.is_disk_full(it), monitor.is_slow(it), load.with_one_less(monitor, it))
         };
         let leaves = pair.archive().or(pair.followers().max_by_key(burden)).expect("it has two followers");
         let placement = &mut map.shards[shard.0 as usize];
@@ -312,16 +318,15 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     {
         return map.shards[shard.0 as usize].drop_learner();
     }
-    // No trial holds back a shard that lacks its second copy.
+    // No trial holds back a shard that lacks its second copy, or refuses writes.
     if monitor.is_on_trial(member)
         && !is_awaited
-        && !pair.members().any(|it| monitor.last_lacked_rows(it, shard))
+        && !pair.members().any(|it| monitor.last_lacked_rows(it, shard) || monitor.is_disk_full(it))
     {
         return;
     }
-    // The next epoch would never open, and the move would add no copy.
-    let could_wait = !is_awaited && leaves.is_some() && placement.fully_replicated;
-    if could_wait && pair.members().any(|it| Some(it.server) != leaves && monitor.waits_for_room(it)) {
+    let could_wait = !is_awaited && placement.fully_replicated;
+    if could_wait && leaves.is_some_and(|it| !may_replace(monitor, pair, it)) {
         return map.shards[shard.0 as usize].drop_learner();
     }
     let needed = if is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp };
@@ -344,6 +349,15 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
         let Pair { backup, third, .. } = pair.led_by(leads).replacing(pair.primary.server, member);
         map.shards[shard.0 as usize].form_with_third(leads, backup, third);
     }
+}
+
+/// Whether the epoch after the holder on the server `leaves` could open, which takes the logs of all who stay.
+///
+/// Two of three that both wait for room would block each other for good. So one of them is replaced, and the other then
+/// counts as failed, with two whole copies left.
+fn may_replace(monitor: &Monitor, pair: Pair, leaves: ServerId) -> bool {
+    let waiting = Vec::from_iter(pair.members().filter(|&it| monitor.waits_for_room(it)).map(|it| it.server));
+    waiting.is_empty() || (waiting.contains(&leaves) && waiting.len() < pair.members().count())
 }
 
 /// Switches in a `learner` that is level, beside the primary of `pair` or in the place of a follower.
@@ -371,7 +385,9 @@ fn admit_learner(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId, pair: 
 fn is_last_resort(map: &ClusterMap, monitor: &Monitor, shard: ShardId, learner: Learner) -> bool {
     let placement = map.placement(shard);
     let is_drained = |server| map.servers.get(&server).is_some_and(|entry| entry.drained);
-    if !placement.lacks_room && !learner.relieves().is_none_or(is_drained) {
+    let relieves_full_disk =
+        placement.members().any(|it| Some(it.server) == learner.relieves() && monitor.is_disk_full(it));
+    if !placement.lacks_room && !relieves_full_disk && !learner.relieves().is_none_or(is_drained) {
         return false;
     }
     let space = FreeSpace::of(map, monitor);
@@ -498,10 +514,9 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
             can_serve(monitor, pair.primary, shard, pair).then_some((shard, pair))
         })
     };
-    // The next epoch needs the logs of all who stay.
     let move_off = |shard, pair: Pair, leaves: Member| {
-        let may_open = pair.members().all(|it| it == leaves || !monitor.waits_for_room(it));
-        Some((shard, learner_for(shard, pair, Some(leaves)).filter(|_| may_open)?))
+        let learner = learner_for(shard, pair, Some(leaves))?;
+        may_replace(monitor, pair, leaves.server).then_some((shard, learner))
     };
     let rescue =
         idle().find_map(|(shard, pair)| move_off(shard, pair, map.placement(shard).log_only_backup()?));

@@ -1821,3 +1821,48 @@ fn a_former_third_holder_that_cannot_be_dialled_displaces_no_learner() {
     cluster.run(3);
     assert_eq!(cluster.map().shards[0].learner.unwrap().member, member(newcomer));
 }
+
+#[test]
+fn a_full_third_holder_is_given_up_when_the_operator_asks() {
+    for role in [ThirdRole::Copy, ThirdRole::Archive] {
+        let mut cluster = with_third_holder(Some(role), 1, 3, 1);
+        let third = holders_of_first(&cluster)[2];
+        cluster.disk_bytes.insert(third, 0);
+        cluster.run(5);
+        cluster.change(Change::SetThirdHolder(None)).unwrap();
+        cluster.run(1);
+        assert!(cluster.copies_on(third) == 0 && cluster.map().is_redundant());
+    }
+}
+
+#[test]
+fn a_full_disk_is_relieved_by_a_slow_server_if_there_is_no_other() {
+    for is_on_trial in [false, true] {
+        let mut cluster = Cluster::new(6, 3, 1);
+        cluster.slow.insert(0);
+        cluster.run(15);
+        assert_eq!(cluster.copies_on(0), 0);
+        if is_on_trial {
+            cluster.slow.clear();
+            while cluster.coordinator.standing(ServerId(0)) != Some(Standing::OnTrial) {
+                cluster.tick();
+            }
+        }
+        cluster.disk_bytes.insert(1, 0);
+        cluster.run(6);
+        assert_eq!(cluster.copies_on(1), 0, "on trial: {is_on_trial}");
+    }
+}
+
+#[test]
+fn two_of_three_holders_whose_logs_wait_for_room_are_both_replaced() {
+    for well in 0..3 {
+        let mut cluster = with_three_copies(1, 5, 1);
+        let mut full = holders_of_first(&cluster);
+        full.remove(well);
+        cluster.disk_bytes.extend(full.iter().map(|&server| (server, 0)));
+        cluster.slow.extend(&full);
+        cluster.run(10);
+        assert!(full.iter().all(|&server| cluster.copies_on(server) == 0) && cluster.map().is_redundant());
+    }
+}

@@ -379,7 +379,7 @@ impl Replica {
         let core = &mut self.core;
         core.now = now;
         match completion {
-            Completion::Synced { ticket } => core.log.handle_synced(ticket),
+            Completion::Synced { ticket } => core.log.handle_synced(now, ticket),
             Completion::Records { from, records } => {
                 core.state.cursor.handle_records(from, &records);
                 if let Role::Primary(primary, _) = &mut self.role {

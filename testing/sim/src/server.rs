@@ -89,6 +89,7 @@ pub(crate) struct Hosted {
     /// What was committed when its log was last of no use to an absent server.
     unclaimed: LogIndex,
     backup_lacked_rows: bool,
+    files_damaged: u64,
     epochs: Epochs,
     tier: Option<TieredReplica>,
 }
@@ -342,6 +343,7 @@ impl Process {
                 checked: LogIndex(0),
                 unclaimed: LogIndex(0),
                 backup_lacked_rows: false,
+                files_damaged: 0,
                 epochs,
                 tier: TieredReplica::new(env),
             },
@@ -559,7 +561,8 @@ impl Hosted {
             Some(pair) => pair.backup == Some(me) && rows == RowsHeld::Missing,
             None => false,
         };
-        let is_damaged = self.replica.stats().files_damaged > 0;
+        let damaged = self.replica.stats().files_damaged;
+        let is_damaged = std::mem::replace(&mut self.files_damaged, damaged) < damaged;
         // It may have heard of a commit and of the next epoch in one turn.
         let lacked_rows = std::mem::replace(&mut self.backup_lacked_rows, lacks_rows);
         if !(lacks_rows && lacked_rows) || is_damaged || env.unclaimed_logs.contains(&(shard, epoch)) {

@@ -47,6 +47,7 @@ pub(crate) struct Log {
     syncs: VecDeque<Sync>,
     last_sync: Sync,
     synced_bytes: u64,
+    synced_at: Time,
 }
 
 /// A sync that has been asked for. Its ticket is the count of bytes that it covers.
@@ -83,6 +84,7 @@ impl Log {
             syncs: VecDeque::new(),
             last_sync: Sync::default(),
             synced_bytes: 0,
+            synced_at: Time::default(),
         }
     }
 
@@ -145,16 +147,17 @@ impl Log {
         self.disk_waits.note(now, self.saved < self.tip(), self.saved, self.last_large);
     }
 
-    pub fn handle_synced(&mut self, ticket: u64) {
+    pub fn handle_synced(&mut self, now: Time, ticket: u64) {
+        self.synced_at = now;
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.bytes <= ticket) {
             self.saved = self.saved.max(sync.through);
             self.synced_bytes = sync.bytes;
         }
     }
 
-    /// When the oldest outstanding sync was asked for.
+    /// Since when the disk has been at the oldest outstanding sync. Its wait behind those that have ended is no stall.
     pub fn syncing_since(&self) -> Option<Time> {
-        self.syncs.front().map(|sync| sync.asked)
+        self.syncs.front().map(|sync| sync.asked.max(self.synced_at))
     }
 
     /// How much that sync has to write.
@@ -314,7 +317,7 @@ mod tests {
     fn a_sync_from_before_a_cut_does_not_save_what_came_after() {
         let mut ticket = 0;
         let (mut log, _) = rewritten(|log, _| ticket = log.appended_bytes);
-        log.handle_synced(ticket);
+        log.handle_synced(Time(0), ticket);
         assert_eq!(log.saved, LogIndex(1));
     }
 
@@ -329,5 +332,18 @@ mod tests {
         cursor.handle_records(LogIndex(1), &[1, 2, 3].map(|index| record(1, index)));
         assert_eq!(cursor.read(&log, LogIndex(1), &config, &mut out), Some(record(1, 1)));
         assert_eq!(cursor.read(&log, LogIndex(2), &config, &mut out), None);
+    }
+
+    #[test]
+    fn a_sync_is_timed_only_from_the_end_of_the_one_before() {
+        let mut log = Log::new(&Recovered::default(), &ReplicaConfig::default());
+        let mut out = Outbox { shard: ShardId(0), outputs: Default::default(), stats: Default::default() };
+        let tickets = [1, 2].map(|index| {
+            log.append(record(1, index));
+            log.flush(Time(index), Durability::Disk, &mut out);
+            log.appended_bytes
+        });
+        log.handle_synced(Time(500), tickets[0]);
+        assert_eq!(log.syncing_since(), Some(Time(500)));
     }
 }
