@@ -149,7 +149,7 @@ impl AppliedState {
             save_config: config.save_config(),
             rows: Rows::Missing,
             saved: LogIndex(0),
-            is_inherited: true,
+            is_inherited: found.last.1 > LogIndex(0),
             inherited_bytes: found.log_bytes,
             logged_at_start: 0,
             queue: SaveQueue::default(),
