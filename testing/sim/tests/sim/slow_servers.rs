@@ -92,19 +92,29 @@ fn relieve(servers: u32, ailment: Ailment, within: f64, culprit: Culprit) {
         let calm = job.run(5.0);
         job.afflict(victim, ailment);
         job.run(within);
-        let standings = job.world.slow_servers();
-        assert!(
-            matches!(standings[..], [(it, Standing::Relieved(found, _))] if (it, found) == (victim, culprit)),
-            "{ailment:?} on {victim}: {standings:?}"
-        );
-        // That spans its first trial, which must cost next to nothing.
-        let speed = job.run(45.0);
-        assert!(speed > 0.9 * calm, "{ailment:?}: {speed} steps a second, from {calm}");
-        assert_eq!((job.holds(victim), job.relieved()), ((0, 0), vec![victim]), "{ailment:?}");
-        // Or its back-off would outlast the wait for an even cluster.
-        job.world.inject(Fault::Stop(victim, Stop::Kill));
-        job.world.finish();
+        assert_relieved(job, victim, calm, culprit);
     });
+}
+
+/// The verdict has fallen on `victim` alone, and the job returns to its `calm` speed once the copies have moved.
+fn assert_relieved(mut job: Job, victim: usize, calm: f64, culprit: Culprit) {
+    let standings = job.world.slow_servers();
+    assert!(
+        matches!(standings[..], [(it, Standing::Relieved(found, _))] if (it, found) == (victim, culprit)),
+        "{culprit:?} on {victim}: {standings:?}"
+    );
+    let deadline = job.world.now() + seconds(10.0);
+    while job.holds(victim) != (0, 0) {
+        assert!(job.world.now() < deadline, "server {victim} keeps its copies");
+        job.run(1.0);
+    }
+    // That spans its first trial, which must cost next to nothing.
+    let speed = job.run(45.0);
+    assert!(speed > 0.9 * calm, "{culprit:?}: {speed} steps a second, from {calm}");
+    assert_eq!((job.holds(victim), job.relieved()), ((0, 0), vec![victim]), "{culprit:?}");
+    // Or its back-off would outlast the wait for an even cluster.
+    job.world.inject(Fault::Stop(victim, Stop::Kill));
+    job.world.finish();
 }
 
 #[test]
@@ -124,9 +134,22 @@ fn a_server_with_a_full_link_is_relieved() {
     relieve(3, Ailment::Delay(0.05), 15.0, Culprit::Other);
 }
 
+/// It costs the job about a sixth of its speed, which is close to what is put up with. So the time to a verdict depends on
+/// which shards the steps happen to use, and only its mean has a tight bound.
 #[test]
 fn a_server_that_lacks_processor_time_is_relieved() {
-    relieve(6, Ailment::Freezes(0.075, 0.025), 25.0, Culprit::Other);
+    let times = map_seeds(SEEDS, |seed| {
+        let (mut job, victim) = (Job::start(seed, 6), seed as usize);
+        let calm = job.run(5.0);
+        job.afflict(victim, Ailment::Freezes(0.075, 0.025));
+        let verdict = (1..=40).find(|_| {
+            job.run(1.0);
+            !job.relieved().is_empty()
+        });
+        assert_relieved(job, victim, calm, Culprit::Other);
+        verdict.expect("it was relieved")
+    });
+    assert!(times.iter().sum::<u64>() <= 22 * SEEDS, "{times:?}");
 }
 
 #[test]
