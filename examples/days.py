@@ -128,15 +128,13 @@ class Days:
         stamp = known if known[:3] == day.stamp else self._read_stamp(day)
         if known and not _is_same(stamp, known):
             raise _has_changed(path)
-        counted = self._on_all(lambda: [criteo.count(it) for it in pieces[self.rank :: ranks]])
-        counts = [counted[at % ranks][at // ranks] for at in range(len(pieces))]
-        if not sum(counts):
+        if not sum(counts := self._count(pieces)):
             raise BadData(f"{path} is empty: it has no samples")
         if not known or self.place["samples"] is None:
-            self.place["samples"] = self._check(pieces, counts, ranks)
+            self.place["samples"] = self._check(pieces, counts)
         finished = Finished(stamp, str(path), day.changed, self.place["samples"])
         # To name a file twice is to ask for it twice.
-        if not known and path not in map(Path.absolute, self.paths):
+        if not known and sum(it.absolute() == path for it in self.paths) < 2:
             twins = (other for other, it in self._done().items() if it.samples == finished.samples)
             if twin := next(twins, None):
                 if not self.rank:
@@ -173,7 +171,12 @@ class Days:
         self._batches = rest()
         return True
 
-    def _check(self, pieces: Sequence[criteo.Piece], counts: Sequence[int], ranks: int) -> int:
+    def _count(self, pieces: Sequence[criteo.Piece]) -> list[int]:
+        ranks = len(self.gather(None))
+        counted = self._on_all(lambda: [criteo.count(it) for it in pieces[self.rank :: ranks]])
+        return [counted[at % ranks][at // ranks] for at in range(len(pieces))]
+
+    def _check(self, pieces: Sequence[criteo.Piece], counts: Sequence[int]) -> int:
         """Decodes all samples, and returns their checksum."""
         self.place["has_new_ids"] |= self.accepts_new_ids
 
@@ -183,7 +186,7 @@ class Days:
                 raise _has_new_ids(chunk.piece.path, column)
             return checksum
 
-        share = _deal([range(sum(counts))], ranks)[self.rank]
+        share = _deal([range(sum(counts))], len(self.gather(None)))[self.rank]
         return sum(self._on_all(lambda: sum(map(check, _chunks(pieces, counts, share))))) % 2**64
 
     def _done(self) -> dict[str, Finished]:
@@ -197,13 +200,23 @@ class Days:
         touched, found = self._on_all(lambda: None if self.rank else self._find_next())[0]
         done = self._done() if touched else {}
         for day in touched:
-            if not _is_same(stamp := self._read_stamp(day), done[day.name].stamp):
+            stamp, then = self._read_stamp(day), done[day.name]
+            if not (_is_same(stamp, then.stamp) or self._has_samples(day, then.samples)):
                 raise _is_another(day.path)
-            done[day.name] = done[day.name]._replace(stamp=stamp, path=str(day.path), changed=day.changed)
+            done[day.name] = then._replace(stamp=stamp, path=str(day.path), changed=day.changed)
             self.place["done"] = json.dumps(done)
         if self.place["day"] and not (found and found[0].name == self.place["day"]):
-            self.place |= {"day": None, "lost": []}
+            # It may come back under another name.
+            gone = Finished(self.place["stamp"], "", 0, self.place["samples"])
+            self._finish(f"the unfinished {self.place['day']}", gone)
+            self.place["lost"] = []
         return found  # type: ignore[no-any-return]
+
+    def _has_samples(self, day: Day, checksum: int | None) -> bool:
+        with suppress(BadData):
+            pieces = self._on_all(lambda: None if self.rank else _pieces(day))[0]
+            return self._check(pieces, self._count(pieces)) == checksum
+        return False
 
     def _find_next(self) -> tuple[list[Day], tuple[Day, list[criteo.Piece]] | None]:
         """First come the finished days that have to be read again."""
@@ -219,7 +232,7 @@ class Days:
                 return touched, None
         if not (day := _day(name, days[name])).files:
             raise BadData(f"{day.path} is empty: it has no files")
-        pieces = [it for file, _ in day.files for it in criteo.pieces(file)]
+        pieces = _pieces(day)
         if name == self.place["day"]:  # It can no longer be given a line break.
             pieces = [it._replace(needs_last_break=False) for it in pieces]
         return touched, (day, pieces)
@@ -248,6 +261,10 @@ def _if_touched(name: str, path: Path, then: Finished) -> Day | None:
         if not ((has_shrunk and day.changed <= then.changed) or day.stamp == then.stamp[:3]):
             return day
     return None
+
+
+def _pieces(day: Day) -> list[criteo.Piece]:
+    return [it for file, _ in day.files for it in criteo.pieces(file)]
 
 
 def _is_same(now: Stamp, then: Stamp) -> bool:

@@ -198,6 +198,23 @@ def test_etcd_that_demands_a_client_certificate(tmp_path: Path) -> None:
             pass
 
 
+def test_a_certificate_for_etcd_whose_key_is_not_renewed_yet_is_not_taken(tmp_path: Path) -> None:
+    authority, own = Authority(tmp_path / "authority"), tmp_path / "own"
+    ca, (cert, key) = authority.certificate, authority.issue("both")
+    own.write_bytes(cert.read_bytes())
+    flags = [f"--cert-file={cert}", f"--key-file={key}", f"--trusted-ca-file={ca}", "--client-cert-auth"]
+    with Etcd(tmp_path / "etcd", flags, [f"--cacert={ca}", f"--cert={cert}", f"--key={key}"]) as etcd:
+        flags = ["--etcd-ca", str(ca), "--etcd-cert", str(own), "--etcd-key", str(key)]
+        with Cluster(tmp_path, etcd=etcd, coordinator_flags=flags) as cluster:
+            own.write_bytes(Authority(tmp_path / "next").issue("both")[0].read_bytes())
+            etcd.kill()
+            with pytest.raises(embank.Error), embank.connect(cluster.address, timeout=2) as client:
+                client.table("early", 1)
+            etcd.start()
+            with embank.connect(cluster.address) as client:
+                assert client.table("new", 1).name == "new"
+
+
 def test_a_coordinator_takes_renewed_certificates_for_etcd(tmp_path: Path) -> None:
     def issue_all(number: int) -> None:
         authority = Authority(tmp_path / f"authority-{number}")

@@ -313,3 +313,35 @@ def test_a_job_of_release_0_5_is_refused_a_day_whose_ids_have_moved(tmp_path, na
         run(tmp_path, 1, 8, place)
     steps, place = run(tmp_path, 1, 8, place, accepts_new_ids=True)
     assert flat(steps) == [1] and place["has_new_ids"]
+
+
+def compress(file):
+    file.with_name(f"{file.name}.gz").write_bytes(gzip.compress(file.read_bytes()))
+    file.unlink()
+
+
+def test_a_named_day_is_trained_again_only_if_it_is_named_twice(tmp_path):
+    def count(days):
+        return sum(len(it.labels) for _ in iter(days.open_next, False) for it in days)
+
+    file = write(tmp_path / "day.tsv", map(record, range(20)))
+    assert count(days := Days([file, file], 8)) == 40
+    compress(file)
+    days.paths = [tmp_path / "day.tsv.gz"]
+    assert count(days) == 0
+
+
+def test_nor_is_the_start_of_an_unfinished_day_that_is_renamed(folder):
+    steps, place = run(folder, 2, 8, steps=6)
+    compress(folder / "day_2.tsv")
+    seen = flat(steps + run(folder, 3, 8, place)[0])
+    assert len(seen) == len(set(seen)) and {*range(61), *range(150, 230)} <= set(seen)
+
+
+def test_a_finished_folder_may_be_compressed(tmp_path):
+    (tmp_path / "1").mkdir()
+    file = write(tmp_path / "1/part.tsv", map(record, range(20)))
+    _, place = run(tmp_path, 1, 8)
+    compress(file)
+    write(tmp_path / "2.tsv", map(record, [20]))
+    assert flat(run(tmp_path, 2, 8, place)[0]) == [20]

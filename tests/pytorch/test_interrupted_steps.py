@@ -5,6 +5,7 @@ from contextlib import nullcontext, suppress
 
 import pytest
 import torch
+from ranks import on_ranks
 
 import embank
 from embank.torch import Embedding, Optimizer
@@ -66,3 +67,27 @@ def test_so_does_one_whose_dense_rule_raised_after_the_rows_had_stepped(make_tab
     optimizer.step()  # A second step on one gradient, on purpose.
     optimizer.drain()
     assert (table.read(range(3))[0][:, 0].tolist(), bias.item()) == ([1, 1, 2], 4)
+
+
+def repeat_a_step(table, rank):
+    def run_out_of_memory(*_args, **_options):
+        raise torch.OutOfMemoryError
+
+    model, steps = Embedding(table), []
+    dense = torch.optim.SGD([*model.parameters(), torch.nn.Parameter(torch.zeros(1))], 1)
+    optimizer = Optimizer(model, dense=dense)
+    for is_repeated in True, False:
+        optimizer.zero_grad()
+        model(torch.tensor([rank])).sum().backward()
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(torch.OutOfMemoryError):
+            patch.setitem(torch.optim.SGD._init_group.__globals__, "sgd", run_out_of_memory)
+            optimizer.step()
+        if not is_repeated:  # The next step has no gradients.
+            optimizer.zero_grad()
+        optimizer.step()
+        steps.append(optimizer.job.next_step)
+    return steps
+
+
+def test_and_that_is_one_step_of_the_job(make_table, tmp_path):
+    assert on_ranks(2, repeat_a_step, make_table(), tmp_path) == [[1, 3]] * 2

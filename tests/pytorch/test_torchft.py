@@ -313,3 +313,28 @@ def test_the_example_goes_on_through_a_kill_a_join_and_a_notice(client, tmp_path
         wait_for(2, 1)
         updates = client.table_stats("clicks")[1]
         wait_until(lambda: client.table_stats("clicks")[1] > updates + 100_000, "the last host trains on")
+
+
+def overflow_under_fsdp(rank, address, lighthouse, folder):
+    manager = start_replica(0, folder, lighthouse, rank, 2, init_sync=False)
+    with embank.connect(address, cache=embank.CacheConfig(wire="f32")) as client:
+        model = fully_shard(nn.Sequential(embank.torch.Embedding(client.table("counts")), nn.PReLU(init=1)))
+        dense = torch.optim.SGD(model[1].parameters(), 0)
+        optimizer = embank.torch.Optimizer(model, dense=dense, members=manager)
+        scaler = torch.amp.GradScaler("cpu", init_scale=2.0**17)
+        for _ in range(5):
+            optimizer.zero_grad()
+            scaler.scale(-2 * model(torch.tensor([rank])).half().float().mean()).backward()
+            if manager.should_commit():
+                scaler.step(optimizer)
+                scaler.update()
+        optimizer.drain()
+        assert scaler.get_scale() == 2.0**14
+        manager.shutdown(wait=False)
+
+
+def test_but_a_scalers_overflow_only_skips_the_step_also_if_the_loop_commits(client, tmp_path):
+    table = client.table("counts", 1, optimizer=embank.Sgd(1), init=embank.Zeros())
+    with lighthouse(1) as address:
+        spawn(overflow_under_fsdp, (client.address, address, tmp_path), 2)
+    assert table.read(range(2))[0].flatten().tolist() == [2, 2]

@@ -42,7 +42,7 @@ pub use listener::{Listener, listen};
 pub use packet_size::{carries_full_packets, connect_with_fitting_packets};
 pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
-pub use tls::{crypto_provider, read_pem};
+pub use tls::{crypto_provider, is_key_of, read_pem};
 pub use tokens::{claims_of, unix_seconds};
 
 /// A connection whose handshake has succeeded. Its halves may go to different tasks.

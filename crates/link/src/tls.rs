@@ -10,6 +10,7 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::ParsedCertificate;
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::Error;
@@ -40,6 +41,12 @@ pub(crate) fn server_config(
     let mut config = builder.with_single_cert(chain, private).map_err(|error| unusable(key, error))?;
     config.send_tls13_tickets = 0;
     Ok((Arc::new(config), own))
+}
+
+/// Whether `key` belongs to the certificate `own`. Both are in DER.
+pub fn is_key_of(own: &[u8], key: &[u8]) -> bool {
+    let fits = |key| CertifiedKey::from_der(vec![own.to_vec().into()], key, &crypto_provider()).is_ok();
+    PrivateKeyDer::try_from(key.to_vec()).is_ok_and(fits)
 }
 
 /// The name that the certificate of the node at `host:port` must bear.

@@ -9,3 +9,5 @@
 **Fix.** It is made anew from the files after any call that fails.
 
 **Test.** `test_a_coordinator_takes_renewed_certificates_for_etcd` in `tests/cluster/test_etcd.py`.
+
+**What its tester found.** A certificate that was renewed before its key ended the coordinator, in a panic of the HTTP library. The pair is now checked before it is taken.

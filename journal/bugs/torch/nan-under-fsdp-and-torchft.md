@@ -11,3 +11,5 @@
 **Cost.** Two small collectives in each step, only under FSDP2 with `members`.
 
 **Test.** `test_under_fsdp_a_nan_on_one_rank_raises_in_every_replica_and_moves_no_row` in `tests/pytorch/test_torchft.py`.
+
+**What its tester found.** A loop that commits by hand before `scaler.step` had its scaled gradients voted on, so an ordinary overflow raised. The manager's `Quorums` now hears from `GradScaler.scale` that a scaler judges the gradients.

@@ -280,9 +280,12 @@ fn tls(config: &EtcdConfig) -> Result<TlsConfig> {
         .unversioned_rustls_crypto_provider(embank_link::crypto_provider())
         .root_certs(RootCerts::new_with_certs(&authorities));
     if let Some((chain, key)) = &config.identity {
-        let key =
+        let private =
             PrivateKey::from_pem(&read(key)?).with_context(|| format!("no key in {}", key.display()))?;
-        tls = tls.client_cert(Some(ClientCert::new_with_certs(&certificates(chain)?, key)));
+        let found = certificates(chain)?;
+        let fits = embank_link::is_key_of(found[0].der(), private.der());
+        ensure!(fits, "{} is not the key of {}", key.display(), chain.display());
+        tls = tls.client_cert(Some(ClientCert::new_with_certs(&found, private)));
     }
     Ok(tls.build())
 }

@@ -32,6 +32,8 @@ class Quorums:
         self._manager, self._client = manager, manager._client
         self.followers: list[Members] = []
         self.is_in_step = self.is_committed = False
+        self.is_scaled = False
+        """Whether a ``GradScaler`` is in use, which judges the gradients itself."""
         self._options: object = None
         self._steps = 0
         self._rates: tuple[Any, ...] | None = None
@@ -40,6 +42,7 @@ class Quorums:
         self._past_terms: set[int | None] = set()
         self._heal, manager._apply_pending_state_dict = manager._apply_pending_state_dict, self.heal
         _ALL.add(self)
+        _patches.SCALER_SCALE.add(_note_scaling)
         _patches.SCALER_UNSCALE.add(_heal_before_unscaling)
         _patches.SCALER_STEP.add(_heal_before_unscaling)
         self._allreduce, manager.allreduce = manager.allreduce, self._on_allreduce
@@ -115,7 +118,7 @@ class Quorums:
         if followers:
             self._manager.start_quorum()
         self._offer_rates()
-        for it in followers:
+        for it in () if self.is_scaled else followers:
             it.before_commit()
         self._steps += 1
         if error := self._compare_rates():
@@ -178,6 +181,12 @@ class _Amended:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._original, name)
+
+
+def _note_scaling(method: Any, scaler: Any, /, *args: Any, **options: Any) -> Any:
+    for it in list(_ALL):
+        it.is_scaled |= scaler.is_enabled()
+    return method(scaler, *args, **options)
 
 
 def _heal_before_unscaling(method: Any, /, *args: Any, **options: Any) -> Any:

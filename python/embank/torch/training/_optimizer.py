@@ -247,7 +247,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
         :meth:`zero_grad` if you want to drop them. They cannot be dropped once other ranks may have summed
         them, as after a timeout in windows. A signal handler may raise, as on Ctrl-C, after they were
-        accepted. A second call then does not push them again, but in a job it is another step:
+        accepted. A second call then does not push them again, but in a job it may be another step:
         ``job.next_step`` tells.
 
         Args:
@@ -401,8 +401,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             manager, self.tables, self._ranks, host_timeout, self._label, drop_gradients, leave_tables_out
         )
         members.heal_with(load, take)
-        # A scaler has judged the gradients already.
-        members.before_commit = lambda: None if hasattr(self, "found_inf") else self._pusher.vote()
+        members.before_commit = self._pusher.vote
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
         members.has_gradients = lambda: any(it.grad is not None for it in model.parameters())
 
@@ -503,6 +502,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         pending, present = self._pusher.pending(skipped)
         if self._have_rows_stepped and not self._pusher.has_pushed:
             pending = [it for it in pending if it.stage is not Stage.SPENT]
+            if self.dense and present and not pending:  # Only the dense rule has yet to step.
+                self._pusher.has_pushed = True
+                return None
         if not self._is_cut_short:
             self._refuse_pushed_gradients(pending, present)
         self._is_cut_short = True
