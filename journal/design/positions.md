@@ -28,13 +28,17 @@ A loop that was left after a resume inside it counted as a `break`. And a state 
 
 **A tester** then found eight more. Three were regressions that dropped data, and had one cause: a loop that stopped early was guessed to be a `break` that the restart would repeat.
 It may instead have met an error, or have ended just after the save. So the position now has a hash of the first batch after that loop, and of the loader's state there.
-The restart passes over what the loop had, and looks at what comes next. If that is the marked batch, the loop goes on. A loop that begins with the same batch as the one before is a retry, and no `break`.
+The restart passes over what the loop had, and looks at what comes next. If that is the marked batch, the loop goes on.
 Never dropping a loop was the other choice. It trains batches beyond the program's own limit, and replays any whole epoch between the save and the crash.
+
+**A second tester** broke three parts of that. We had taken a loop that begins with the last one's first batch for a retry, which replayed the capped epochs of a loader that does not shuffle. That rule is gone, since plain use counts for more than a retry.
+A loader's state alone matched at the start of every epoch, so there only the batch counts now. And synchronous ranks shared one mark, so each has its own position after a `break`.
+One sum of the batches of several dropped loops still misplaces the mark, if a retry follows a `break`. Each loop's own length would mend that, but is no count that only rises.
 
 ## The cost
 
 - A host that delivers after the restart has taken over loses its held gradients, and is told. The restart waits up to 3 s for the hosts of a synchronous job that still hold some.
-- A loop that is left by an error, after which the job goes on with another order of the same data, still looks like a `break`.
+- A loop that is left by an error, after which the job begins its epoch anew, still looks like a `break`.
 - A stray launch that resumes with `"skip ahead"` and has an optimizer ends the live job, as a roll-back does.
 - The estimates remain as one fallback, the tables' counts plus a margin, where nothing can be fenced or nothing was told. [The guide](../../docs/guide/losing-hosts.md#restarting-all-ranks) lists those cases.
 - Two optimizers of different tables share a step unless a loop over `prefetch` has yielded in between. A program that skips by itself, and gives them a batch each in turn, must allow for that.

@@ -464,13 +464,42 @@ def test_under_join_each_rank_skips_its_own_batches(client, tmp_path):
     assert on_ranks(2, work, counting(client).table, tmp_path) == [(9, 9), (9, 4)]
 
 
-@pytest.mark.parametrize("how", ["from its start", "after what was read ahead"])
-def test_nor_for_one_that_was_tried_again(client, tmp_path, how):
+def test_nor_for_one_that_went_on_after_what_was_read_ahead(client, tmp_path):
     (job := Trained(client, tmp_path)).train(5, saves_at=3)
-    job.go_to(0) if how == "from its start" else None
-    job.train(1 if how == "from its start" else 12)
+    job.train(12)
     resume(tmp_path, job.state, tables="skip ahead")
-    assert job.rest() == [*range(8 if how == "from its start" else 13, DAY)]
+    assert job.rest() == [*range(13, DAY)]
+
+
+def test_an_epoch_that_repeats_the_last_ones_order_follows_a_break_too(client, tmp_path):
+    (job := Trained(client, tmp_path)).train(9, saves_at=3)
+    job.go_to(0), job.train(4)
+    resume(tmp_path, job.state, tables="skip ahead")
+    assert not job.rest()
+    job.go_to(0)
+    assert job.rest() == [*range(5, DAY)]
+
+
+def test_a_state_that_is_the_same_in_each_epoch_does_not_end_the_skip(client, tmp_path, monkeypatch):
+    monkeypatch.setattr(Day, "state_dict", lambda self: {"at": self.place["at"]})
+    monkeypatch.setattr(Day, "load_state_dict", lambda self, state: self.place.update(state, day=0))
+    (job := Trained(client, tmp_path)).train(5, saves_at=3)
+    job.go_to(1), job.train(DAY + 5), job.go_to(2), job.train(2 * DAY + 2)
+    resume(tmp_path, job.state, tables="skip ahead")
+    rests = [job.rest(), *(job.go_to(day) or job.rest() for day in (1, 2))]
+    assert rests == [[], [], [*range(2 * DAY + 3, 3 * DAY)]]
+
+
+def retry_on_each_rank(folder, table, rank):
+    job = Trained(table.client, folder, depth=0)
+    job.go_to(rank), job.train(rank * DAY + 5, saves_at=rank * DAY + 3), job.train(rank * DAY + 9)
+    resume(folder, job.state, tables="skip ahead")
+    return job.rest()[:1]
+
+
+def test_each_rank_finds_its_own_batch_after_a_retry(client, tmp_path):
+    work = partial(retry_on_each_rank, tmp_path / "run")
+    assert on_ranks(2, work, counting(client).table, tmp_path) == [[10], [DAY + 10]]
 
 
 def test_a_colleague_that_never_saves_tells_the_position_too(start, tmp_path):

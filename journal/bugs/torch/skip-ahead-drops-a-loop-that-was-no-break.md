@@ -8,4 +8,4 @@
 
 **Fix.** The position marks the batch that came next, and a loop that meets it goes on. A resume forgets the loops that are open.
 
-**Test.** `test_a_restart_drops_no_loop_for_one_that_was_left_by`, `test_nor_for_one_that_was_tried_again` and `test_neither_a_second_key_for_the_loader_nor_a_resume_inside_its_loop_spoils_the_count` in `tests/pytorch/test_skipping_ahead.py`.
+**Test.** `test_a_restart_drops_no_loop_for_one_that_was_left_by`, `test_nor_for_one_that_went_on_after_what_was_read_ahead` and `test_neither_a_second_key_for_the_loader_nor_a_resume_inside_its_loop_spoils_the_count` in `tests/pytorch/test_skipping_ahead.py`.

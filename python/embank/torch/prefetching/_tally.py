@@ -71,9 +71,11 @@ class Skip:
                 while self.in_loops:
                     next(batches)
                     self.in_loops, self.is_in_loop = self.in_loops - 1, True
+                # After its first batch, a loader may have the same state in every epoch.
+                mark = self.mark if self.is_in_loop else self.mark >> _HASH_BITS << _HASH_BITS
                 self.is_in_loop = True
                 marks = (mark_of(it) for it in islice(batches, depth + 1))
-                if not (self.batches and any(_is_same(it, self.mark) for it in marks)):
+                if not (self.batches and any(_is_same(it, mark) for it in marks)):
                     raise StopIteration
                 self.loops, self.batches = 0, self.batches - 1
             except StopIteration:
@@ -219,8 +221,7 @@ class Program:
         is_beside = any(it.source is last and it.is_open() for it in self.loops)
         is_new = tally.source is not None and last is not loop.source and not is_beside
         steps, rank_steps, batches, loaders, loops, batches_at_break, mark = tally.counts
-        # A loop that begins with the same batch as the one that was left only tries that again.
-        if tally.left and not 0 < loop.mark >> _HASH_BITS == tally.left.mark >> _HASH_BITS:
+        if tally.left:
             loops, batches_at_break = min(tally.loops, 2 ** (64 - 2 * _HASH_BITS) - 1), batches
             mark = loops << 2 * _HASH_BITS | loop.mark
         tally.left = None

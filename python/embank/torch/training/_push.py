@@ -260,7 +260,10 @@ class Pusher:
         job = None if trainer.membership else self.job_on(client)
         if is_unfenced := job is not None:
             program.join(job, self.names)
-        seat = slot_of(trainer.ranks, trainer.is_synchronous and not trainer.is_in_join()), is_unfenced
+        program.count_batches(is_step=True)
+        has_marks = any(it.counts.mark for it in program.tallies)  # Each rank has its own.
+        is_even = trainer.is_synchronous and not (has_marks or trainer.is_in_join())
+        seat = slot_of(trainer.ranks, is_even), is_unfenced
         for _ in range(1 + trainer.skipped_steps):
             program.count_step(self.names, trainer.ranks.size, seat)
             count_step(client)
