@@ -53,8 +53,8 @@ def test_an_unusable_file_holds_up_no_other(tmp_path: Path, file: str, text: str
 
 @pytest.mark.parametrize(
     ("workers", "readers"),
-    [(NEW, f"{READERS}\n{WORKERS}"), (READERS, WORKERS), ("", WORKERS), (None, WORKERS)],
-    ids=["moved", "swapped", "the only one", "out of a deleted file"],
+    [(NEW, f"{READERS}\n{WORKERS}"), (READERS, WORKERS), ("", WORKERS), (None, WORKERS), (OPERATOR, WORKERS)],
+    ids=["moved", "swapped", "the only one", "out of a deleted file", "out of one that clashes"],
 )
 def test_a_token_that_goes_to_the_readers_stops_writing(
     tmp_path: Path, workers: str | None, readers: str

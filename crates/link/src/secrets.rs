@@ -71,6 +71,7 @@ enum Part {
     Authority,
 }
 
+/// The tokens come first, in the order of their rights.
 const PARTS: [Part; 5] =
     [Part::OwnTokens, Part::WorkersTokens, Part::ReadersTokens, Part::Certificate, Part::Authority];
 
@@ -109,6 +110,25 @@ impl Secrets {
             return Ok(());
         };
         Err(Error::Settings(why.into()))
+    }
+
+    /// Leaves each token in one file. A file that has taken a token which a sound one still has is unsound too,
+    /// and keeps its `old` tokens. But what a sound file says of a token outranks what an unsound one used to say.
+    fn settle_clashes(&mut self, old: &Self, was_read: [bool; 3]) {
+        let old = [&old.own, &old.workers, &old.readers];
+        let now = [&mut self.own, &mut self.workers, &mut self.readers];
+        let has = |all: &[Secret], token: &Secret| all.iter().any(|it| it.0 == token.0);
+        let is_elsewhere = |now: &[&mut Vec<Secret>; 3], is_sound: [bool; 3], at: usize, token: &Secret| {
+            // The operator's tokens always hold, since a cluster without any is open.
+            (0..3).any(|other| other != at && (other == 0 || is_sound[other]) && has(now[other], token))
+        };
+        let is_sound = [0, 1, 2].map(|at| {
+            was_read[at] && now[at].iter().all(|it| has(old[at], it) || !is_elsewhere(&now, was_read, at, it))
+        });
+        for at in (0..3).filter(|&at| !is_sound[at]) {
+            let holds = |it: &&Secret| at == 0 || !is_elsewhere(&now, is_sound, at, it);
+            *now[at] = old[at].iter().filter(holds).cloned().collect();
+        }
     }
 
     fn with_part(
@@ -183,35 +203,25 @@ impl Source {
             Some((certificate, address)) => tls::check_name(certificate, address),
             None => Ok(()),
         };
-        let is_outdated = |file: &Option<PathBuf>| {
-            file.as_ref()
-                .is_some_and(|it| !it.is_file() || read_tokens(file.clone(), &mut Vec::new()).is_err())
-        };
-        let read_each = |check_tokens: fn(&Secrets) -> Result<(), Error>| {
-            let (mut secrets, mut troubles) = (Secrets::clone(&self.secrets()), Vec::new());
-            for part in PARTS {
-                // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
-                let next = secrets.clone().with_part(part, &self.args, Path::is_file);
-                match next.and_then(|it| check_name(&it).and(check_tokens(&it)).map(|()| it)) {
-                    Ok(next) => secrets = next,
-                    Err(why) => troubles.push(why.to_string()),
+        let (old, mut troubles) = (self.secrets(), Vec::new());
+        let mut secrets = Secrets::clone(&old);
+        let files = [&self.args.token_file, &self.args.worker_token_file, &self.args.reader_token_file];
+        let mut is_sound = files.map(|it| it.as_deref().is_none_or(Path::is_file));
+        for (at, part) in PARTS.into_iter().enumerate() {
+            // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
+            let next = secrets.clone().with_part(part, &self.args, Path::is_file);
+            match next.and_then(|it| check_name(&it).map(|()| it)) {
+                Ok(next) => secrets = next,
+                Err(why) => {
+                    troubles.push(why.to_string());
+                    if let Some(it) = is_sound.get_mut(at) {
+                        *it = false;
+                    }
                 }
             }
-            // What a sound file says of a token outranks what an emptied or deleted one used to say.
-            let Secrets { own, workers, readers, .. } = &mut secrets;
-            let is_among = |all: &[Secret], token: &Secret| all.iter().any(|it| it.0 == token.0);
-            if is_outdated(&self.args.worker_token_file) {
-                workers.retain(|it| !is_among(own, it) && !is_among(readers, it));
-            }
-            if is_outdated(&self.args.reader_token_file) {
-                readers.retain(|it| !is_among(own, it) && !is_among(workers, it));
-            }
-            (secrets, troubles)
-        };
-        // Tokens that have changed places clash until both files are read.
-        let (secrets, troubles) = Some(read_each(|_| Ok(())))
-            .filter(|(secrets, _)| secrets.check_tokens().is_ok())
-            .unwrap_or_else(|| read_each(Secrets::check_tokens));
+        }
+        troubles.extend(secrets.check_tokens().err().map(|it| it.to_string()));
+        secrets.settle_clashes(&old, is_sound);
         *self.secrets.lock() = secrets.into();
         troubles
     }
