@@ -216,8 +216,8 @@ test-old-torch: setup ## Run the PyTorch tests, the twins and the documents' cod
 	PYTHONPATH=$(CURDIR)/python:$(CURDIR)/benchmarks/python $(OLD_TORCH)/bin/python -m pytest -n $(TEST_JOBS) \
 		--dist worksteal tests/pytorch tests/twin tests/test_wheel.py --ignore tests/pytorch/with_torchrec -k 'not planted' $(ARGS)
 
-# FROM is a commit. If you have a built checkout of it, name that as EARLIER. The default is release 0.4.
-FROM ?= 6778d184
+# FROM is a commit. If you have a built checkout of it, name that as EARLIER. The default is release 0.5.
+FROM ?= 30054382
 EARLIER ?= $(CURDIR)/.tools/embank-$(FROM)
 .PHONY: test-upgrade
 test-upgrade: setup test-tools | $(EARLIER) ## Upgrade a running cluster of the last release, and run that release's documented programs

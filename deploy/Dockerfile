@@ -1,6 +1,6 @@
 # The `embank` command alone, for servers, coordinators and operators. Trainers install the wheel.
 #
-#   docker build -f deploy/Dockerfile -t embank:0.5.0 .
+#   docker build -f deploy/Dockerfile -t embank:0.6.0 .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

@@ -8,7 +8,7 @@ resources: [service.yaml, coordinators.yaml, servers.yaml]
 images:
   - name: embank
     newName: embank # Where you pushed deploy/Dockerfile's image.
-    newTag: 0.5.0
+    newTag: 0.6.0
 
 configMapGenerator:
   - name: embank

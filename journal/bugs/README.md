@@ -6,6 +6,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Conversion, settings and prefetching
 
+- [The example trained a day twice after a bad line, a rename or `gzip`](torch/example-trained-a-day-twice.md)
+- [The example gave an id another row for each way of storing it](torch/example-split-ids-by-their-spelling.md)
+- [The example could not start after `pip install`](torch/example-needed-the-benchmarks.md)
+- [The example ignored a day that was rewritten smaller](torch/example-missed-a-smaller-day.md)
+- [The example ignored a new learning rate at a restart](torch/example-ignored-a-new-rate.md)
 - [Evaluation served deleted rows past the read delay](torch/snapshot-was-dated-after-its-read.md)
 - [A late module of a long forward pass served deleted rows](torch/late-module-served-old-rows.md)
 - [A large TorchRec batch that was edited in place was trained with its old ids](torch/large-batch-kept-its-old-ids.md)
@@ -119,6 +124,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### DDP, FSDP2 and other ranks
 
+- [A loader's worker hung on an earlier optimizer's process group](torch/worker-hung-on-an-earlier-group.md)
+- [A step that was repeated after the dense rule had raised trained the rows twice](torch/repeated-step-after-the-dense-rule.md)
+- [Under FSDP2 and torchft, a NaN on one rank was half applied](torch/nan-under-fsdp-and-torchft.md)
+- [`Join` swallowed the report of lost updates](torch/join-swallowed-a-loss.md)
+- [`close()` waited for the GPU before it delivered the held gradients](torch/close-waited-for-the-gpu-first.md)
 - [FSDP2's `replicate` tried to allocate 16 TB](torch/replicate-allocated-a-whole-table.md)
 - [`GradScaler` crashed under FSDP2](torch/scaler-crashed-under-fsdp.md)
 - [FSDP2's `replicate` failed with an error about pruning](torch/replicate-of-fsdp2-took-the-table.md)
@@ -437,6 +447,13 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Steps, closing and failures
 
+- [An announcement that was repeated after a timeout counted twice](jobs/repeated-announcement-counted-twice.md)
+- [After a change of folder, a client could not join its agent](jobs/relative-token-file.md)
+- [Trainers got 30 s of their pod's 120 to deliver what they held](jobs/quarter-of-the-grace-period.md)
+- [`embank.local` stopped while an agent still had steps to deliver](jobs/local-cluster-stopped-before-its-agent.md)
+- [Two `torchrun` jobs in containers shared one `embank.local` cluster](jobs/containers-shared-a-local-cluster.md)
+- [An announcement that failed in the background changed the bits](jobs/background-announcement-failed-in-silence.md)
+- [A trainer loses its updates with another container's agent (open)](jobs/agent-of-another-container.md)
 - [`embank top` left out a solo trainer](jobs/top-left-out-a-solo-trainer.md)
 - [A lookup lacked a refused step before its loss was counted](jobs/lookup-overtook-its-loss.md)
 - [`close()` beside a training thread lost updates, or called applied ones refused](jobs/close-beside-a-training-thread.md)
@@ -602,6 +619,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Old disks, former copies and accepted losses
 
+- [A shard that went on from old disks raised no alert](cluster/old-disks-raised-no-alert.md)
+- [A trainer of a copied cluster changed the original's rows](cluster/copy-wrote-to-its-original.md)
+- [`accept-loss` did not name every table whose rows it set aside](checkpoints/accept-loss-named-too-few-tables.md)
 - [A witness at a new address got no marks](cluster/a-moved-witness-got-no-marks.md)
 - [A witness that restarted in an outage of the coordinators took no marks](cluster/a-restarted-witness-took-no-marks.md)
 - [`accept-loss` emptied a shard and then said "not lost"](cluster/accept-loss-denied-what-it-did.md)
@@ -629,6 +649,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Security and misbehaving callers
 
+- [After the upgrade from 0.4, a job could not raise its own table's limits](cluster/tables-of-0-4-count-as-the-operators.md)
+- [A revoked token worked again on a restored cluster](cluster/revoked-token-on-a-restored-cluster.md)
+- [One unusable file kept the other files' removed tokens alive](cluster/one-bad-file-kept-removed-tokens.md)
+- [A coordinator on an old map admitted a revoked token](cluster/old-map-admits-a-revoked-token.md)
+- [A token that was moved to the readers' file went on writing](cluster/demoted-token-went-on-writing.md)
 - [A byte-order mark spoilt a token or an authority](cluster/byte-order-mark-in-credentials.md)
 - [A local cluster admitted every user of its machine](cluster/local-cluster-admitted-every-user.md)
 - [Callers that had given up could stop a server without a token](cluster/vanished-callers-stopped-a-server.md)
@@ -651,6 +676,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### The map, coordinators and etcd
 
+- [A coordinator never took a renewed certificate for etcd](cluster/etcd-certificate-read-once.md)
 - [The limit of a table's name was stated in letters](cluster/limit-of-a-name-was-misstated.md)
 - [A coordinator that had lost etcd gave wrong answers](cluster/coordinator-without-etcd-answered-wrongly.md)
 - [An empty server was taken for one with the lost map](cluster/empty-server-passed-for-the-lost-cluster.md)
@@ -677,6 +703,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Failover, moves and local clusters
 
+- [A team's trainer got no way round a broken path](cluster/no-way-round-for-a-team.md)
+- [After a failover, workers were locked out at the cap on connections](cluster/failover-locked-workers-out.md)
 - [Three ways in which a full holder stayed for good, and one in which a slow one went](cluster/full-holders-that-stayed-for-good.md)
 - [A slow or full holder was dropped before it was replaced](cluster/slow-holder-was-dropped-before-it-was-replaced.md)
 - [The status counted a copy that had not been read](cluster/status-counted-an-unread-copy.md)
@@ -842,6 +870,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Exports, imports and readers
 
+- [`read_rows` of a narrow table never answered](checkpoints/read-rows-of-a-narrow-table.md)
 - [An experiment could publish at production's URL](checkpoints/experiment-publishes-at-productions-url.md)
 - [A reader that was cut off from its store was not stale](checkpoints/cut-off-reader-is-not-stale.md)
 - [A traced scorer kept the example's rows](torch/traced-scorer-kept-the-examples-rows.md)

@@ -41,6 +41,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [interrupted-copies](interrupted-copies.md): going on with a copy whose receiver was paused or cut off, and moves that make way for a rebuild.
 - [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
 - [slow-servers](slow-servers.md): one rule for a bad disk, link or processor, and how `top` finds a slow loader.
+- [revocations-in-backups](revocations-in-backups.md): why a checkpoint carries the revoked tokens.
 - [no-copy-is-spent](no-copy-is-spent.md): only a failure or an operator takes a copy away, and what that costs a cluster with a slow or a full disk.
 - [map-changes](map-changes.md): hundreds of new tables, the size of a stored change, and an idle coordinator.
 - [server](server.md): the server's threads, and what a row and a frame cost it.
