@@ -15,13 +15,13 @@ import numpy as np
 import embank
 from harness import NO_CACHE, Cluster
 
-SIOCSIFFLAGS, IFF_UP, ESTABLISHED = 0x8914, 1, "01"
+SIOCSIFFLAGS, IFF_UP, ESTABLISHED, DIALLING = 0x8914, 1, "01", "02"
 fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
 ids, ones = np.arange(100_000), np.ones((100_000, 64), np.float32)
 
-def connections_to(port):
+def connections_to(port, state=ESTABLISHED):
     rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    return {row[1] for row in rows if row[2].endswith(f":{port:04X}") and row[3] == ESTABLISHED}
+    return {row[1] for row in rows if row[2].endswith(f":{port:04X}") and row[3] == state}
 
 def nft(rules):
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
@@ -94,13 +94,16 @@ REPLY_AFTER_A_LOSS = """
     lost = ThreadPoolExecutor().submit(*calls[sys.argv[2]])
     time.sleep(0.7)
     server.resume()
-    deadline = time.monotonic() + 12
-    while connection in connections_to(port) and time.monotonic() < deadline:
+    deadline, dials = time.monotonic() + 12, set()
+    while len(dials) < 2 and time.monotonic() < deadline:  # The first may only test the path.
+        dials |= connections_to(port, DIALLING)
         time.sleep(0.1)
-    print("kept" if connection in connections_to(port) else "given up")
+    has_dialled = time.monotonic() < deadline
     nft("flush ruleset")
     lost.result()
     table.flush()
+    # The old socket stays open, unused, until the new one has spoken.
+    print("given up" if has_dialled and connection not in connections_to(port) else "kept")
     assert (table.read(ids)[0] == 1 + (sys.argv[2] == "push")).all()
 """
 

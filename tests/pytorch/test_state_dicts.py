@@ -226,23 +226,7 @@ def load_beside_restored_tables(model, optimizer, state, tables, restores_first)
         load()
 
 
-@pytest.mark.parametrize("restores_first", [True, False])
-def test_an_optimizers_state_from_before_the_drain_goes_with_restored_tables(
-    client, tmp_path, restores_first
-):
-    """Lightning takes it before its hook saves the tables, when hosts may still hold gradients."""
-    model, optimizer = start(client)
-    train(model, optimizer)
-    [state] = kept(optimizer)
-    model[0].table.update(IDS, torch.ones(ROWS, 4))  # As a drain brings them: with no step.
-    tables, [weights] = embank.torch.save_tables(model, tmp_path), kept(model)
-    expected = train(model, optimizer)
-    load_beside_restored_tables(model, optimizer, state, tables, restores_first)
-    model.load_state_dict(weights)
-    assert torch.equal(train(model, optimizer), expected)
-
-
-def resume_as_lightning_does(folder, table, rank):
+def resume_as_lightning_does(folder, restores_first, table, rank):
     """Each rank is a host that holds gradients, and all load the first one's checkpoint."""
     with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
         model, optimizer = start(client, staleness=HOLDING)
@@ -251,16 +235,20 @@ def resume_as_lightning_does(folder, table, rank):
         assert saved[0] != optimizer.state_dict()
         torch.distributed.broadcast_object_list(saved)
         expected = train(parallel, optimizer)
-        load_beside_restored_tables(model, optimizer, *saved[:2], restores_first=True)
+        load_beside_restored_tables(model, optimizer, *saved[:2], restores_first)
         model.load_state_dict(saved[2])
         found = train(parallel, optimizer)
         optimizer.drain()
         return found, expected
 
 
-def test_that_holds_for_hosts_that_held_gradients(client, tmp_path):
+@pytest.mark.parametrize("restores_first", [True, False])
+def test_an_optimizers_state_from_before_the_drain_goes_with_restored_tables(
+    client, tmp_path, restores_first
+):
+    """Lightning takes it before its hook saves the tables, when hosts may still hold gradients."""
     for found, expected in on_ranks(
-        2, partial(resume_as_lightning_does, tmp_path), client.table("unused", 1), tmp_path
+        2, partial(resume_as_lightning_does, tmp_path, restores_first), client.table("unused", 1), tmp_path
     ):
         assert torch.equal(found, expected)
 

@@ -123,7 +123,7 @@ def replicate_by_fsdp_with_the_tables_ignored(client):
         with pytest.raises(embank.torch.WeightError, match="Give replicate ignored_params"):
             Job(client, partial(replicate, mesh=mesh)).train()
         with pytest.raises(embank.torch.WeightError, match="Give replicate ignored_params"):
-            replicate(torch.nn.Sequential(embank.torch.EmbeddingBag(client.table("by name", 4))), mesh=mesh)
+            replicate(torch.nn.Sequential(embank.torch.EmbeddingBag(client.table("by-name", 4))), mesh=mesh)
 
     def wrap(model):
         tables = set(model.parameters()) - set(embank.torch.dense_parameters(model)) if client else None

@@ -12,6 +12,6 @@ We first thought of giving no routes until the map is confirmed. That leaves the
 
 **Cost.** A new trainer needs a coordinator that some server has joined since it started. A copy whose coordinators have the original's very names is not told apart.
 
-**Test.** `tests/cluster/test_copied_cluster.py`.
+**Test.** `tests/cluster/test_callers_of_a_copy.py`.
 
 **What its tester found.** Once all servers had moved to a new coordinator, they hung up on a trainer that named both and still watched the old one. A host on which a server hangs up now asks all of its coordinators. The same file tests that.
