@@ -33,7 +33,8 @@ Never dropping a loop was the other choice. It trains batches beyond the program
 
 **A second tester** broke three parts of that. We had taken a loop that begins with the last one's first batch for a retry, which replayed the capped epochs of a loader that does not shuffle. That rule is gone, since plain use counts for more than a retry.
 A loader's state alone matched at the start of every epoch, so there only the batch counts now. And synchronous ranks shared one mark, so each has its own position after a `break`.
-One sum of the batches of several dropped loops still misplaces the mark, if a retry follows a `break`. Each loop's own length would mend that, but is no count that only rises.
+The first dropped loop spends the batches of all, so the last one looks for the mark as far as that sum reaches.
+Two jobs that had each resumed one save also stayed in one run, and shut each other out. A first save to another folder now always begins a run. The job goes on telling the old one too, as attempt 0, so that the old folder's saves still count its steps.
 
 ## The cost
 

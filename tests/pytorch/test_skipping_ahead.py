@@ -373,13 +373,17 @@ def test_a_job_that_began_from_anothers_save_is_its_own_once_it_has_saved_elsewh
     assert counts(client, "a") == [26]
 
 
-def test_a_restart_that_has_taken_over_stays_in_its_run_wherever_it_saves(start, tmp_path):
+def test_a_restart_that_saves_elsewhere_still_counts_for_its_first_save_but_is_a_job_of_its_own(
+    start, tmp_path
+):
     save(tmp_path / "first", start("a").state)
     resume(tmp_path / "first", (job := start("a")).state, tables="skip ahead")
     for name in "second", "third":
         job.train("a", steps=2)
         save(tmp_path / name, job.state)
-    assert resume(tmp_path / "first", start("a").state, tables="skip ahead").steps_ahead == 4
+    assert resume(tmp_path / "first", start("a").state, tables="skip ahead").steps_ahead == 4 + 2
+    job.train("a")
+    assert resume(tmp_path / "second", start("a").state, tables="skip ahead").steps_ahead == 3
 
 
 class Trained:
@@ -511,3 +515,12 @@ def test_a_colleague_that_never_saves_tells_the_position_too(start, tmp_path):
     for name in "ab" * 10:
         survivor.train(name)
     assert resume(tmp_path, start("a", "b").state, tables="keep going").steps_ahead == 20
+
+
+def test_a_retry_after_a_break_drops_nothing_of_its_day(client, tmp_path):
+    (job := Trained(client, tmp_path, depth=0)).train(9, saves_at=3)
+    job.go_to(1), job.train(DAY + 5), job.train(DAY + 8)
+    resume(tmp_path, job.state, tables="skip ahead")
+    assert not job.rest()
+    job.go_to(1)
+    assert job.rest() == [*range(DAY + 9, 2 * DAY)]

@@ -6,7 +6,7 @@
 
 **Cause.** Every resume joined the save's run for good.
 
-**Fix.** A program that has shut nobody out is a guest. If its first save goes to another folder, that begins a run of its own. A run for each folder would not do: a job that saves to a new folder each time would leave the earlier ones with stale positions.
+**Fix.** A first save to another folder begins a run of its own. A program that had taken the old job's place also goes on counting for the old run. A run for each folder would not do: a job that saves to a new folder each time would leave the earlier ones with stale positions.
 
 **Cost.** After `"keep going"` and a first save elsewhere, a resume from the first folder does not count the later steps.
 

@@ -9,7 +9,6 @@ from __future__ import annotations
 import zlib
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, ref
 
@@ -49,6 +48,8 @@ class Skip:
     """The batches that those have had together."""
     may_move: bool = False
     """Whether some of all these were of a later loader."""
+    spent: int = 0
+    """Those of them that are passed over. A loop cannot know where it was left, and may take too many."""
     is_in_loop: bool = False
     """Whether the first of the ``loops`` has begun."""
     mark: int = 0
@@ -67,15 +68,16 @@ class Skip:
         The ``depth`` of batches that it had read ahead and dropped may lie in between.
         """
         if self.loops:
+            reach = depth + 1 + (self.spent if self.loops == 1 else 0)
             try:
                 while self.in_loops:
                     next(batches)
-                    self.in_loops, self.is_in_loop = self.in_loops - 1, True
+                    self.in_loops, self.spent, self.is_in_loop = self.in_loops - 1, self.spent + 1, True
                 # After its first batch, a loader may have the same state in every epoch.
-                mark = self.mark if self.is_in_loop else self.mark >> _HASH_BITS << _HASH_BITS
-                self.is_in_loop = True
-                marks = (mark_of(it) for it in islice(batches, depth + 1))
-                if not (self.batches and any(_is_same(it, mark) for it in marks)):
+                marks = [self.mark if self.is_in_loop else self.mark >> _HASH_BITS << _HASH_BITS]
+                self.is_in_loop, marks = True, marks + [self.mark] * (reach - 1)
+                found = (_is_same(mark_of(it), mark) for mark, it in zip(marks, batches, strict=False))
+                if not (self.batches and any(found)):
                     raise StopIteration
                 self.loops, self.batches = 0, self.batches - 1
             except StopIteration:
@@ -140,8 +142,12 @@ class Tally:
     skip_key: str | None = None
     """What is left to skip if a later loader may have to, and where in the state it began."""
     claim: Claim | None = None
-    guest_at: str | None = None
-    """The folder that it has resumed from beside a job that may be alive, until its first save."""
+    resumed_at: str | None = None
+    """The folder that it has resumed from, until its first save."""
+    is_guest: bool = False
+    """Whether the job of that folder may be alive."""
+    is_former: bool = False
+    """Whether the job has left this run, and goes on counting only for that run's saves."""
     seat: tuple[int, bool] | None = None
     """Its slot at the last step, and whether its colleagues may restart without it."""
     in_step: list[frozenset[str]] | None = None
@@ -211,7 +217,7 @@ class Program:
             # Two models of one run may have been resumed apart, and share their pushes.
             attempts = {it.run: it.attempt for it, _ in sorted(stepped, key=lambda it: it[0].attempt)}
             told = [
-                (it.run, 0 if is_unfenced else attempts[it.run], slot, it.counts)
+                (it.run, 0 if is_unfenced or it.is_former else attempts[it.run], slot, it.counts)
                 for it, (slot, is_unfenced) in stepped
             ]
             client._connect().set_positions(sorted(told[-_RUNS_IN_A_PUSH:]))

@@ -54,7 +54,7 @@ def record_position(
 ) -> dict[str, Any]:
     """For a save. Every rank calls it.
 
-    A program's first save begins a run, unless it has taken one over, or has joined that of this folder.
+    A program's first save begins a run, unless it has resumed from this folder.
     """
     client, names = banks[0].client, on_any_rank((name for it in banks for name in it.names), ranks)
     program, loaders = Program.of(client), loaders_in(state)
@@ -65,12 +65,15 @@ def record_position(
     if is_unfenced := bool(declared):
         program.join(declared[0], names)
     known, new = program.over(names), uuid.uuid4().int >> 64
-    if known and known[-1].guest_at not in (None, place_of(url)):
-        known[-1].run, known[-1].attempt, known[-1].claim = ranks.from_first(new), 1, None
+    if known and not is_unfenced and (last := known[-1]).resumed_at not in (None, place_of(url)):
+        if not last.is_guest:
+            former = replace(last, names={*last.names}, skip=Skip(), claim=None, in_step=None, is_former=True)
+            program.tallies.insert(0, former)
+        last.run, last.attempt, last.claim = ranks.from_first(new), 1, None
     run = ranks.from_first(known[-1].run if known else new)
     tally = known[-1] if known and known[-1].run == run else Tally(run, set())
     program.tallies = [it for it in program.tallies if it is not tally] + [tally]
-    tally.names, tally.in_step, tally.guest_at = tally.names.union(names), None, None
+    tally.names, tally.in_step, tally.resumed_at = tally.names.union(names), None, None
     program.tell(client)
     sources = [it.source for it in program.loops if it.is_counted or it.source.is_saved]
     tally.source = tally.source or next(map(ref, sources or loaders.values()), None)
@@ -187,7 +190,7 @@ class Restart:
         names = set(on_any_rank((name for it in banks for name in it.names), self._ranks))
         (program := Program.of(client)).count_batches(is_step=False)
         tally = Tally(self.run, names, self._attempt, loops=self._own["loops"], claim=self._claim)
-        tally.guest_at = place_of(self._url) if self._is_guest else None
+        tally.resumed_at, tally.is_guest = place_of(self._url), self._is_guest
         steps, batches = self.steps_ahead, now.batches - then.batches
         if len(per_step) > 1 and batches > steps * max(per_step.values()):
             raise ValueError(
@@ -244,7 +247,7 @@ def take_over(client: Client, names: Collection[str], *, may_raise: bool = True)
                 if not is_fenced:
                     _shut_out(client, tally.run, tally.attempt, trained)
             tally.claim = Claim(rest, _find(client, tally.run, rest).slots) if rest else None
-            tally.guest_at = None
+            tally.is_guest = False
 
 
 def _find(client: Client, run: int, names: Collection[str]) -> Found:
