@@ -31,7 +31,7 @@ It may instead have met an error, or have ended just after the save. So the posi
 The restart passes over what the loop had, and looks at what comes next. If that is the marked batch, the loop goes on.
 Never dropping a loop was the other choice. It trains batches beyond the program's own limit, and replays any whole epoch between the save and the crash.
 
-**A second tester** broke three parts of that. We had taken a loop that begins with the last one's first batch for a retry, which replayed the capped epochs of a loader that does not shuffle. That rule is gone, since plain use counts for more than a retry.
+**A second tester** broke three parts of that. We had taken a loop that begins with the last one's first batch for a retry, which replayed the capped epochs of a loader that does not shuffle. Now it is one only if the program has also loaded a position in between, and the batches that it repeats count once.
 A loader's state alone matched at the start of every epoch, so there only the batch counts now. And synchronous ranks shared one mark, so each has its own position after a `break`.
 The first dropped loop spends the batches of all, so the last one looks for the mark as far as that sum reaches.
 Two jobs that had each resumed one save also stayed in one run, and shut each other out. A first save to another folder now always begins a run. The job goes on telling the old one too, as attempt 0, so that the old folder's saves still count its steps.

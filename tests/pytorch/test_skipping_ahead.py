@@ -524,3 +524,11 @@ def test_a_retry_after_a_break_drops_nothing_of_its_day(client, tmp_path):
     assert not job.rest()
     job.go_to(1)
     assert job.rest() == [*range(DAY + 9, 2 * DAY)]
+
+
+def test_a_day_that_was_put_back_to_its_start_counts_once(client, tmp_path):
+    (job := Trained(client, tmp_path)).train(9, saves_at=3)
+    job.batches.load_state_dict({"day": 0, "at": 0})
+    job.train(12)
+    resume(tmp_path, job.state, tables="skip ahead")
+    assert job.rest() == [*range(13, DAY)]

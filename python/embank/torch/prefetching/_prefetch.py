@@ -412,7 +412,7 @@ class _Counted(Generic[T]):
             raise
         if is_first and self._may_skip and (self._program.tallies or self._state_dict):
             self._loop.mark = self._mark(batch, self._read_ahead.yielded)
-        self._loop.uncounted += 1
+        self._loop.uncounted, self._loop.had = self._loop.uncounted + 1, self._loop.had + 1
         return batch
 
     def _next(self) -> T:

@@ -203,7 +203,7 @@ class ReadAhead:
             held.batches.clear()
             held.raised.clear()
         self.yielded, self.is_missing, self.is_beyond_loop = None, False, False
-        skip = self.source.skip
+        skip, self.source.loads = self.source.skip, self.source.loads + 1
         skip.batches = skip.loops = skip.in_loops = 0
 
 

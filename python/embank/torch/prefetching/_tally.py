@@ -103,6 +103,8 @@ class Source:
 
     def __init__(self) -> None:
         self.skip, self.is_saved = Skip(), False
+        self.loads = 0
+        """How often the program has given it a position."""
 
 
 @dataclass(eq=False)
@@ -117,6 +119,11 @@ class Loop:
     """Whether the next loop goes on where this one stops."""
     mark: int = 0
     """That of its first batch."""
+    loads: int = 0
+    """Its source's, when it began."""
+    had: int = 0
+    repeats: int = 0
+    """So many of its batches have been counted before, in the loop that it tries again."""
     uncounted: int = 0
     is_trained_on: bool = False
     is_counted: bool = False
@@ -185,6 +192,7 @@ class Program:
         ):
             if not any(it.source.skip is skip for it in self.loops):
                 loop.source.skip = skip
+        loop.loads = loop.source.loads
         self.loops.append(loop)
 
     def count_batches(self, *, is_step: bool) -> None:
@@ -198,6 +206,8 @@ class Program:
                     raise RuntimeError(_NOT_SKIPPED.format(tally.skip.batches + tally.skip.in_loops))
                 self._count(tally, loop)
                 loop.is_counted |= is_step
+        for loop in () if is_step else self.loops:
+            loop.repeats = 0  # A save's place is the loader's own.
         for loop in fed:
             loop.uncounted, loop.is_counted = 0, loop.is_counted or (is_step and loop is fed[0])
 
@@ -227,11 +237,22 @@ class Program:
         is_beside = any(it.source is last and it.is_open() for it in self.loops)
         is_new = tally.source is not None and last is not loop.source and not is_beside
         steps, rank_steps, batches, loaders, loops, batches_at_break, mark = tally.counts
-        if tally.left:
+        left, first = tally.left, loop.mark >> _HASH_BITS
+        if (
+            left
+            and left.source is loop.source
+            and left.loads < loop.loads
+            and 0 < first == left.mark >> _HASH_BITS
+        ):
+            tally.loops, loop.repeats = tally.loops - 1, max(left.had, left.repeats)  # It was put back.
+        elif left:
             loops, batches_at_break = min(tally.loops, 2 ** (64 - 2 * _HASH_BITS) - 1), batches
             mark = loops << 2 * _HASH_BITS | loop.mark
         tally.left = None
-        batches, tally.loops = batches + loop.uncounted, max(tally.loops, loops)
+        batches, tally.loops = (
+            batches + max(min(loop.uncounted, loop.had - loop.repeats), 0),
+            max(tally.loops, loops),
+        )
         tally.counts = Counts(steps, rank_steps, batches, loaders + is_new, loops, batches_at_break, mark)
         tally.source, tally.in_step = ref(loop.source), None
 
