@@ -2,49 +2,37 @@
 
 ## Bugs
 
-The guesses behind the known losses and wrong answers were replaced by nine rules. A model that had not written it attacked each one, and each entry tells what that found.
+Of the 105 bugs that were listed against 0.5, 97 are fixed: all losses and holes, all 38 wrong answers, and all outages but one. Testers [found 55 more](design/bug-round-after-0-5.md), in 0.5 and in these fixes.
 
-| Rule | Its attack found, and fixed |
+| Rule | What it ends |
 |---|---|
-| [Saves are ordered, and nobody owns a folder](design/order-of-saves.md) | A roll-back that took a woken job's save, and two smaller faults |
-| [The shards say whether gradients are held](design/one-gate-for-saves.md) | Saves and copies that lacked gradients under a reused name or a new term, and a racing `reset_state()` |
-| [A lookup dates its gradient](design/a-lookup-dates-its-gradient.md) | Two unreported losses: an eviction under a paused host, and a compiled lookup |
-| [`prefetch` is told what a loader is](design/prefetch-is-told.md) | Four ways to save a position that was ahead |
-| [A pushed gradient is read-only](design/read-only-gradients.md) | A stashed gradient that missed the rows |
-| [A version's number is its time](design/names-and-age-of-versions.md) | Two rival publishers that both succeeded |
-| [An import reads a list](design/imports-read-a-list.md) | Nothing |
-| [A round is one log entry](design/one-entry-a-round.md) | A refusal that a failover forgot, and large rounds that failed over for ever |
-| [Nothing goes before its replacement](design/nothing-goes-before-its-replacement.md) | Two paused rebuilds, and no loss |
-
-The test that failed in CI had found [a bug of the product](design/a-load-ends-in-a-new-generation.md), which is fixed.
-
-The wrong answers that those rules left were then fixed, and attacked in turn:
-[state dicts amid rounds](design/state-dicts-amid-rounds.md), which failed a test in CI; [a woken job's saves](design/intent-before-the-act.md); [stalls and eviction](design/eviction-counts-training.md);
-[late clipping under `in_backward`](design/tentative-steps.md); [repeated version numbers](design/names-and-age-of-versions.md); and [a dead host's gradients after a failover](design/one-gate-for-saves.md#a-loss-outlives-its-primary).
+| [No copy is spent](design/no-copy-is-spent.md) | Losses beside a slow or a full disk, and the two exceptions of promise 1 |
+| [A location has one namespace](design/a-location-has-one-namespace.md) | Backups that verified and did not restore, and prunes of a job's only save |
+| [Pushes carry the position](design/positions.md) | Batches that `"skip ahead"` trained twice |
+| [A save records the uses of its tables](design/uses-of-a-table.md) | Scorers and forks that computed something else |
+| [Only what has happened ages a row](design/only-what-has-happened-ages-a-row.md) | Rows that went although they were in use |
+| [Rows that Python keeps](design/rows-that-python-keeps.md) obey the bounds, and [listings](design/listings-that-race.md) are repeated | Stale reads, and a missed latest file |
+| [Revocations belong to a backup](design/revocations-in-backups.md) | Tokens that came back |
 
 ### Open losses and wrong answers
 
-No loss of an acknowledged update is known. These results can still be wrong, or worse than promised:
+No bug is known by which the cluster loses a copy that has an acknowledged update. These can still lose something, or be wrong. [The known issues](../docs/reference/known-issues.md) have their remedies and tests.
 
-- `"skip ahead"` can train some batches twice in two rare restarts, which we know only from reading. One has [a host that was cut off just after a save](bugs/torch/skip-ahead-replays-batches.md) and delivers later. The other has [a stride that came and went](design/second-reading-of-the-last-fixes.md#still-thin) since the save.
+- **Retention.** An update that crosses an eviction is reported only if its host had paused (K13). Two designs were weighed, and neither was built. A late `max_rows` first evicts rare rows in use before popular dead ones. So does one from a checkpoint of 0.5, **which is a regression of this round.** A compiled forward pass that is carried past a step is only warned about.
+- **Backups.** A roll-back on a copy of a local cluster undoes the original's saves. A team's checkpoint of 0.5 can pass for the root's. A prune can take the checkpoint that a table of 0.3 waits for (K18). A second restore of some tables from another URL within a day puts no hold on the last checkpoint, which has no expected failure.
+- **Restarts.** Declared jobs, torchft's and `"keep going"` shut no old host out, so its late batches count twice. A loop that an error has ended can pass for one that `break` has, so that the restart drops the rest of its epoch. **That is a regression of this round,** and the price of E3. A successor that never resumed is not asked about (K22).
+- **An agent ends with the container that started it** (K10), and its host's other trainers get `UpdatesLost`. [The attempt](bugs/jobs/agent-of-another-container.md) mended only the orderly end.
+- Clearing plain SGD's state, or one table's entry, leaves the rows' state (K29). Two rival publishers can both succeed (K37).
+- A step that finds no room can still be split, if a host cannot open a writer on the full shard or regroups amid the refusal. A torchft publisher that the others leave behind during the call may mix two steps. On a GPU, a TorchRec batch that is edited through `.data` keeps its old ids. These are known from reading, and have no test.
+- A holder whose log saves nothing for 8 s counts as failed, and is dropped before it is replaced.
 - [Free-running hosts lose 0.25% of log loss](design/tagged-visits.md) on tagged visits, for no known reason. Synchronous jobs lose up to 0.2% at a rate that is far too low.
-- [Relieving a slow server](design/last-runs-at-scale.md#4-destroyed-servers-nothing-lost-and-slow-to-heal) takes a holder from its shards until they are rebuilt. On noisy machines, a cluster that should tolerate two losses tolerated one for ten minutes. Promise 1 now names this case, which narrows it.
 
-These were fixed last: [the defaults' loss on tagged visits](design/tagged-visits.md); five ways in which `"skip ahead"` replayed batches; [edited and cut files, a pin amid a prune, and hooks of unused tables](design/daily-training.md); a token's file that silently overrode `EMBANK_TOKEN`; and job names in the metrics.
-[A second reader](design/second-reading-of-the-last-fixes.md) found three more faults in those fixes, which are fixed too.
-
-In these cases a warning or a question is missing, because the product cannot tell them from sound use or has a bound:
-
-- A save has the steps of every worker of its tables. `resume` asks nothing about a program that never resumed from the folder, or is another host of the same job and term. Nor does it, until that saves, about one that cannot write there or has no PyTorch optimizer.
-- A save does not warn of a dead host's held gradients once another process has stepped in its place, or after 1,024 newer losses.
-- An update that crosses an eviction is reported only if its host had paused for 2 s. Rows that were last updated before a restore, a first limit or the upgrade are still ranked by seconds.
-- A checkpoint vouches for its job's state dicts of that step, even if a worker outside the job wrote in between.
+The other eight of the list are open, wholly or in part: U14, Q6, Q9 (only its messages were mended), E5, E10, E11, E13 and E18. Q6, Q9, E5, E11 and E18 have no expected failure.
 
 These are settled by a rule's definition, and stated in the documents. They are not fixes.
 
 - Evaluation on several hosts lacks held gradients, and two damaged copies of two need `salvage`.
 - Clearing plain SGD's empty state, or one table's entry, leaves the rows' optimizer state. So does clearing a separate optimizer's beside a load, a resume or a step without rows, which `a577d328` refused.
-- A gradient that is carried past a step is reported, and no longer protected from expiry. One in an ordinary tensor is neither.
 - A `state_dict()` that the program takes from a bare loader is ahead of `prefetch`.
 
 The outcomes of earlier leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md).
@@ -52,20 +40,12 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### Other gaps with no case
 
-- On noisy machines the rule for slow servers [moved shards 14 to 19 times in a run](design/last-runs-at-scale.md), as it does in `6778d184`. Whether that helps the speed is not known.
 - In windows, evaluation reads hot rows from the servers, and each optimizer makes its own process groups. With 200 ids a sample, an agent takes 2.8 GB under the default cache of 1 GiB.
-- A `warm_start` that may only read, and copies for longer than its source keeps a save, raises after 20 tries.
 - Hooks that are written in C++, or sit on an output's `grad_fn`, still run for a table that is fetched with others and not used.
 - The example cannot notice a text file that was cut exactly at a line's end.
-- A free-running host that leaves its job while a colleague still pushes can be warned that someone else writes the table. That failed a test in one run of 150, so its hosts now both drain before either leaves.
-- A failover restarts expiry's wait for a dead writer. Only trainers' data connections fall back to small packets. The sizing guide's disks were not checked after two losses.
+- The first failover in a host's silence can forget half of expiry's wait. Only trainers' data connections fall back to small packets. The sizing guide's disks were not checked after two losses.
 - After the source changes, a stale build of the extension imports without complaint.
-- False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
 - Workers can limit an untrained table that they or `convert` made. The plain workers' token spans all namespaces.
-- A step that another host objects to still ages rows.
-- A copy that missed a change of a table's shape serves none of its rows. `accept-loss` keeps them for `salvage`.
-- A save does not resume after a ninth rounding without training.
-- A killed peer can delay a save after an undrained close by 35 s.
 - If the log fills a backup's disk while its old copy waits for the primary's reading, writes are refused until that ends.
 - Copies are balanced by their count over the memory, and not by their bytes. So a full server may fill again after one has left.
 - A third copy never gives its room to another shard's second.
@@ -84,15 +64,15 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### Checks
 
-- Of the 27 scripts of the bugs that were open at `6778d184`, 22 are right unchanged. Five are right when ported: four to `parts=` or `after_stop=`, and one to placement by memory.
-- Of the 366 earlier scripts, 335 were right at `046ec735`, and 25 when ported. Four fail alike on `6778d184`, one needs a build of 0.2, and one showed a regression that is now fixed. The ports are not in the repository.
+[This round's checks](design/bug-round-after-0-5.md) have an entry of their own, with those that are looser. The rest are of 0.5:
+
 - Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
 - [Three outside audits](design/audit-runs.md) covered windows, the third holder, PyTorch jobs, forks and tokens. Each found a wrong answer, which is fixed, and none a loss. [The verdicts](../testing/audit/verdicts.md) are current.
 - [The final campaigns](design/final-campaigns.md) **fell far short:** 59 of 1,000 faults, 84 of 200 power cuts, 3,225 of 20,000 simulator seeds, 100 of 300 twin seeds, and 20 of the audit's 58 planted bugs, of which **one was missed.** The model checker passed. Earlier builds had 276 more faults and 4,500 more seeds.
-  They found that [a full cache changed a resumed job's bits](bugs/jobs/full-cache-remembers-its-peak.md), which is fixed. That fix and [one of a false alarm of expiry](bugs/retention/waiting-call-passed-on-a-date.md) came after the campaigns. The audit was repeated after both, and refuted nothing. A false `HostMissing` and very slow checkpoints are open, with no case, and their causes are only inferred.
+  They found that [a full cache changed a resumed job's bits](bugs/jobs/full-cache-remembers-its-peak.md), which is fixed. That fix and [one of a false alarm of expiry](bugs/retention/waiting-call-passed-on-a-date.md) came after the campaigns. The audit was repeated after both, and refuted nothing.
 - [The release's checks](design/release-checks.md): a running cluster of `6778d184` upgrades with the same bits, and its programs run or have their upgrade step. `make demo` and the wheel passed from a fresh clone, some commits before the last. No GPU could be had, so NCCL has never run.
 - Several tests of daily training and of the example in windows ran only three times. Those of small packets and of a refused notice ran 25 times.
-- [Four checks are looser than before](design/second-reading-of-the-last-fixes.md#changed-tests), and so is [the simulator's excuse for a loss amid a rebuild](bugs/testing/simulator-missed-a-log-that-gave-way.md), each with a reason that a second reader accepted.
+- [Four checks are looser than before](design/second-reading-of-the-last-fixes.md#changed-tests), each with a reason that a second reader accepted.
 - `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
 
 ### What the rules cost

@@ -136,6 +136,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 
 ## The evidence
 
+- [bug-round-after-0-5](bug-round-after-0-5.md): what eight testers found, which checks changed, and what did not run.
 - [three-small-defects](three-small-defects.md): drains of unequal length, a timeout that blamed the shards, reads that piled up, and a test that took "busy" for "full".
 - [restored-checks](restored-checks.md): the checks that the rewrite for rounds had weakened, and the one defect that they found.
 - [benchmark](benchmark.md): how to count, and what fooled us.

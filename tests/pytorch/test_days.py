@@ -325,7 +325,8 @@ def test_a_named_day_is_trained_again_only_if_it_is_named_twice(tmp_path):
         return sum(len(it.labels) for _ in iter(days.open_next, False) for it in days)
 
     file = write(tmp_path / "day.tsv", map(record, range(20)))
-    assert count(days := Days([file, file], 8)) == 40
+    days = Days([file, file], 8)
+    assert count(days) == 40
     compress(file)
     days.paths = [tmp_path / "day.tsv.gz"]
     assert count(days) == 0
