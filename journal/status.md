@@ -77,15 +77,17 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### What the rules cost
 
-Thousands of samples a second, in alternating runs of `python benchmarks scoreboard --rivals none` on a fresh machine of 32 cores. The loss was the same in all. A change of a few percent would not show.
+Thousands of samples a second, in alternating runs of `python benchmarks scoreboard --rivals none` on a fresh machine of 32 cores. The loss was the same in all. A change of a few percent would not show, and no line has a retention or a `min_count`, whose new work was not timed.
 
-| Line | `6778d184` | `1c33f822` |
+| Line | `30054382` | `8216f4cf` |
 |---|--:|--:|
-| `equal-1000` | 134.8, 157.6, 150.4 | 150.2, 148.4, 150.1 |
-| `many-tables` | 38.2, 40.8, 41.0 | 40.5, 40.0, 41.5 |
-| `uncapped` | 178.8, 218.4, 201.4 | 206.1, 204.8, 213.6 |
+| `equal-1000` | 158.5, 150.8, 154.6 | 153.6, 152.6, 146.7 |
+| `many-tables` | 35.4, 39.5, 42.1 | 44.3, 43.8, 43.4 |
+| `uncapped` | 225.7, 237.1, 207.9 | 216.0, 207.5, 215.2 |
 
-The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to about 18,000, against a mark of 14,000. It still makes four decisions by the call stack. Nothing has run on a GPU.
+The median of `uncapped` is 5% lower, within the range of 0.5's runs. [A slow or a full disk](design/no-copy-is-spent.md) now holds training up until its shards have been copied.
+
+The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has about 19,300 lines, against a mark of 14,000. **This round added about 1,200, where it should have added none.** It still makes four decisions by the call stack. Nothing has run on a GPU.
 
 ## [Long rounds](design/long-rounds.md)
 

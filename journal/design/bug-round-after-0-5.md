@@ -19,6 +19,10 @@ Many finds of testers 4 to 8 were regressions of this round. **Nobody has attack
 
 The rule that drops a loop after a `break` has been mended three times. It compares first batches, so it is a guess, and the next testers should begin there.
 
+## The list's scripts
+
+Of the 92 scripts of sections Y, V, Z, U and Q, 88 were right shortly before `8216f4cf`. U14 and Q6 show their bugs. Q9's needs a build of 0.4, and was not given one. Z25's stops because the old host now ends with `UpdatesLost`, as was decided; with that one wait changed, it finds no batch twice. The scripts of earlier rounds were not run again.
+
 ## Checks that changed
 
 A second reader has seen only those of `"skip ahead"`.
@@ -46,3 +50,4 @@ A second reader has seen only those of `"skip ahead"`.
 - The timed tests of retention ran 30 times, and those of scorers 47. Those of copies, of `"skip ahead"` and of the last finds ran one to six times.
 - Some tests of `"skip ahead"` and of copies were not seen to fail without their change, though their bugs' scripts were.
 - `test_frames_and_bytes_leave_out_the_drain` failed once at a load of 140, with a drain of 1.19 MB in place of 1.53. The load is inferred to be the cause.
+- One new test failed once in CI, because it patched the wrong namespace after an earlier test had compiled something. That was reproduced, and the test is mended.

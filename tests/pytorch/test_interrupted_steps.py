@@ -1,6 +1,7 @@
 """A step that a signal handler's exception cuts short pushes each gradient once."""
 
 import itertools
+import sys
 from contextlib import nullcontext, suppress
 
 import pytest
@@ -59,7 +60,7 @@ def test_so_does_one_whose_dense_rule_raised_after_the_rows_had_stepped(make_tab
         optimizer.zero_grad()
         (-model(torch.tensor([failures])).sum() - bias.sum()).backward()
         with monkeypatch.context() as patch:
-            patch.setitem(torch.optim.SGD._init_group.__globals__, "sgd", run_out_of_memory)
+            patch.setattr(sys.modules["torch.optim.sgd"], "sgd", run_out_of_memory)
             for _ in range(failures):
                 with pytest.raises(torch.OutOfMemoryError):
                     optimizer.step()
@@ -80,7 +81,7 @@ def repeat_a_step(table, rank):
         optimizer.zero_grad()
         model(torch.tensor([rank])).sum().backward()
         with pytest.MonkeyPatch.context() as patch, pytest.raises(torch.OutOfMemoryError):
-            patch.setitem(torch.optim.SGD._init_group.__globals__, "sgd", run_out_of_memory)
+            patch.setattr(sys.modules["torch.optim.sgd"], "sgd", run_out_of_memory)
             optimizer.step()
         if not is_repeated:  # The next step has no gradients.
             optimizer.zero_grad()
